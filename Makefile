@@ -7,6 +7,7 @@ JDK_PACKAGE = $(if $(shell grep -s jammy /etc/os-release),openjdk-17,default)-jd
 # A clone need not have the tags.
 RELEASE_0_1_0 = 488863ddcdf77bf89b456ae9dba16631fdacc78c
 RELEASE_0_2_0 = e178dfa849b2d5e64e5abcf1bebbe2d0aca90af9
+RELEASE_0_3_0 = e69e4922f401c898cd8cf944a4875dcd80006bd5
 
 help: ## Lists the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s %s\n", $$1, $$2 }' Makefile
@@ -64,6 +65,7 @@ build-tests: install-packages
 
 # This step reuses the dependencies that the other two compile.
 build-released-version: build-functions build-tests
+	scripts/build-released-version.sh last-release $(RELEASE_0_3_0) examples/tokenize examples/tokenize-sql tests/functions/history tests/functions/history-sql
 	scripts/build-released-version.sh released $(RELEASE_0_2_0) examples/tokenize examples/tokenize-sql tests/functions/history tests/functions/history-sql
 	scripts/build-released-version.sh first-release $(RELEASE_0_1_0) examples/tokenize examples/tokenize-sql
 
@@ -100,9 +102,9 @@ install-packages:
 # The history checker injects faults with iproute2 and nftables, the manual's examples use jq, and
 # the status page is tested in Chromium.
 install-test-packages: install-packages
-	scripts/install-packages.sh iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver) \
+	scripts/install-packages.sh e2fsprogs iproute2 libjemalloc2 musl-tools nftables jq $(if $(shell command -v chromedriver),,chromium-driver) \
 		$(if $(shell command -v javac),,$(JDK_PACKAGE)) checkstyle libbcprov-java libhikaricp-java libpostgresql-jdbc-java \
-		$(if $(shell command -v npm),,npm)
+		libjackson2-databind-java $(if $(shell command -v npm),,npm)
 
 # These two download packages, so they must not run while apt-get replaces its lists.
 install-released-tools install-monitoring-tools: install-test-packages

@@ -8,7 +8,7 @@ sources=({sdk/java,examples/*-java,tests/functions/java-*}/**/*.java)
 checkstyle -c sdk/java/checkstyle.xml "${sources[@]}"
 # Debian's jars name optional ones that are not installed, which the `path` lint reports.
 javac --release 17 -Xlint:all,-path -Werror -d target/java/lint \
-    -classpath "$(printf '/usr/share/java/%s.jar:' HikariCP bcprov)" "${sources[@]}"
+    -classpath "$(printf '/usr/share/java/%s.jar:' HikariCP bcprov jackson-{annotations,core,databind})" "${sources[@]}"
 
 for library in sdk/java/native/lib.rs crates/package/guest/lib.rs; do
     rustfmt --check --edition 2024 "$library"

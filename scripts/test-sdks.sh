@@ -9,9 +9,11 @@ trap 'rm -rf "$work_directory"' EXIT
 scripts/build-sdk-packages.sh "$work_directory"
 cd "$work_directory"
 
-javac --release 17 -classpath clonesafe.jar -d classes "$checkout"/sdk/java/tests/clonesafe/*.java
+jackson=$(printf ':/usr/share/java/jackson-%s.jar' annotations core databind)
+javac --release 17 -classpath "clonesafe.jar$jackson" -d classes "$checkout"/sdk/java/tests/clonesafe/*.java
 java -classpath clonesafe.jar:classes clonesafe.SdkTest
 java -classpath clonesafe.jar:classes clonesafe.TestWorkerTest
+java -classpath "clonesafe.jar:classes$jackson" clonesafe.JacksonTest
 
 npm install --prefix . --offline --no-audit --no-fund --loglevel=error ./clonesafe-*.tgz
 cp "$checkout"/sdk/node/tests/*.js .

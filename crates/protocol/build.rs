@@ -44,6 +44,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             ".clonesafe.FunctionConfig.call_targets",
             "#[serde(default)]",
         )
+        .field_attribute(
+            ".clonesafe.FunctionConfig.has_strict_statuses",
+            "#[serde(default)]",
+        )
         .field_attribute(".clonesafe.BuildConfig.reseeds_itself", "#[serde(default)]")
         .field_attribute(".clonesafe.BuildConfig.sdk_runtime", "#[serde(default)]")
         .compile_fds(protox::compile(files, ["proto"])?)?;

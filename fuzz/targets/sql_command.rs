@@ -2,6 +2,10 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/sql-endpoint/src/binding.rs"]
+mod binding;
+#[path = "../../crates/sql-endpoint/src/cancellation.rs"]
+mod cancellation;
 #[path = "../../crates/sql-endpoint/src/command.rs"]
 mod command;
 #[path = "../../crates/sql-endpoint/src/held_cursor.rs"]
@@ -10,6 +14,10 @@ mod held_cursor;
 mod lexer;
 #[path = "../../crates/sql-endpoint/src/set_config.rs"]
 mod set_config;
+
+mod invocation_boundary {
+    pub type ConnectionId = u64;
+}
 
 libfuzzer_sys::fuzz_target!(|text: &[u8]| {
     command::parse_command(text);

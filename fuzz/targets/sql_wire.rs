@@ -6,6 +6,8 @@
 mod binding;
 #[path = "../../crates/sql-endpoint/src/budget.rs"]
 mod budget;
+#[path = "../../crates/sql-endpoint/src/cancellation.rs"]
+mod cancellation;
 #[path = "../../crates/sql-endpoint/src/command.rs"]
 mod command;
 #[path = "../../crates/sql-endpoint/src/connection.rs"]
@@ -30,6 +32,8 @@ mod parser;
 mod portal;
 #[path = "../../crates/sql-endpoint/src/remote.rs"]
 mod remote;
+#[path = "../../crates/sql-endpoint/src/server_failures.rs"]
+mod server_failures;
 #[path = "../../crates/sql-endpoint/src/session/mod.rs"]
 mod session;
 #[path = "../../crates/sql-endpoint/src/session_collector.rs"]
@@ -53,6 +57,7 @@ mod client {
     #[derive(Default)]
     pub struct SqlClient {
         pub descriptions: crate::transaction::descriptions::Descriptions,
+        pub session_code_scans: crate::transaction::session_code::SessionCodeScans,
     }
 
     #[derive(Clone)]

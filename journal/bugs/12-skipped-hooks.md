@@ -15,8 +15,7 @@ over a copy of its lists, so a hook that another hook registered was missed. Und
 - Under `awslambdaric` the SDK's functions forward to `snapshot_restore_py`. Under any other runtime they raise. Child processes
   import the function's modules again and must not raise, so the runtime marks itself in the environment.
 
-A pinned root filesystem has no `sitecustomize` of ours. There, an `async def` that is registered directly with
-`snapshot_restore_py` under `awslambdaric` is still dropped, as on Lambda.
+A pinned root filesystem has no `sitecustomize` of ours. There, [the checkpoint wraps the restore hooks](131-asynchronous-hook-in-a-pinned-root.md).
 
 **Tests.** `sdk/python/tests/test_hooks.py`; in `tests/system/python_hooks.rs`, `hooks_that_hooks_register_run_under_both_runtimes`
 and `async_hook_fails_the_deploy_under_both_runtimes`.

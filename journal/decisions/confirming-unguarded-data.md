@@ -32,10 +32,14 @@ A single server has no peer. Its shutdown hashes its files, at the cost of readi
 
 ## Reverted
 
-The comparison with a peer is not in the product. The hashes of a single server are. Commit 6a89133 has the last version.
+Release 0.3.0 has the hashes of a single server, but not the comparison with a peer. Commit 6a89133 has that first version.
 
 An independent test stopped a healthy cluster of 0.2.0 after 100 MB of writes, and upgraded it. It elected no primary. The former primary's shutdown checkpoint had probably removed the WAL since
 its peers' checkpoints, so neither could confirm it, and they cannot elect without its vote. Rebuilding it from a peer instead hung too: the copy waited for a segment that was gone.
 A certain outage in a plain upgrade is worse than a loss that needs a faulty disk under 0.2.0.
 
 Not tried: letting two confirmed peers stream the former primary's WAL through its shutdown checkpoint, and comparing afterwards.
+
+## Restored
+
+The comparison is [in the product again](../bugs/110-unguarded-start-accepts-lost-page.md), as a condition for streaming and not for an election that needs the member.

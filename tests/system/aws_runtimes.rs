@@ -5,6 +5,8 @@ use std::collections::HashSet;
 use serde_json::{Value, json};
 
 use crate::harness::Cluster;
+use crate::http_routes::send_until_answered;
+use crate::sql::invoke_until_answered;
 
 const RUST_FUNCTION: &str = "tests/functions/aws-rust";
 const PYTHON_FUNCTION: &str = "tests/functions/aws-python";
@@ -103,4 +105,20 @@ async fn awslambdaric_runs_its_snapstart_hooks_and_reports_errors() {
         .try_deploy(PYTHON_FUNCTION, &["--env=FAIL_AFTER_RESTORE=1"])
         .await;
     output.assert_failure("the hook failed on purpose");
+}
+
+#[tokio::test]
+async fn streamed_response_of_lambda_runtime_commits_only_without_an_error() {
+    let cluster = start_cluster().await;
+    (cluster.deploy_directory(RUST_FUNCTION, &["--env=STREAMING=1"])).await;
+    let response = invoke_until_answered(&cluster, "aws-rust", json!({"fails": true})).await;
+    assert!(response.is_function_error(), "{response:?}");
+    let error_type = &response.parse_json()["errorType"];
+    assert_eq!(error_type, "Function.ResponseStreamError");
+
+    for _ in 0..2 {
+        let request = (cluster.get_client()).build_request(reqwest::Method::POST, "/http/aws-rust");
+        let response = send_until_answered(request.header("idempotency-key", "key")).await;
+        assert_eq!((response.status, &*response.body), (200, "row"));
+    }
 }

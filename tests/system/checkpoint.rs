@@ -11,6 +11,10 @@ async fn state_that_cannot_be_restored_fails_the_deployment_by_name() {
     let cluster = Cluster::start_default().await;
     for (kind, expected_message) in [
         ("child", "a child process, \"sleeper\""),
+        (
+            "failed_child",
+            "that has failed and has not been waited for",
+        ),
         ("running_thread", "its thread \"spinner\" keeps running"),
         ("lock", "a lock on /var/task/unsupported.py"),
         ("posix_timer", "a POSIX timer"),

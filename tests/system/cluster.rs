@@ -7,7 +7,7 @@ use std::process::Command;
 
 use crate::harness::{
     Client, Cluster, ProcessSet, Signal, build_payment, create_command, is_running,
-    list_descendants, run_command, send_signal, wait_until,
+    list_descendants, run_command, send_signal, wait_for_value, wait_until,
 };
 
 const NODE_NAMES: [&str; 5] = ["database-0", "gateway-0", "host-0", "lease-0", "ledger-0"];
@@ -188,6 +188,33 @@ async fn locked_directory_and_occupied_port_are_refused() {
     run_command(command)
         .await
         .assert_failure(&format!("cannot use port {port}"));
+}
+
+#[tokio::test]
+async fn picked_port_that_another_process_takes_is_replaced() {
+    let mut cluster = Cluster::start_default().await;
+    cluster.stop_nodes();
+    cluster.allow_error("Address already in use");
+    let directory = cluster.get_data_directory();
+    let [ports_path, log_path] = ["ports.json", "logs/lease-0.log"].map(|p| directory.join(p));
+    fs::remove_file(&ports_path).unwrap();
+    // The lease node starts only once its log has a reader.
+    fs::remove_file(&log_path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &log_path, rustix::fs::Mode::RWXU).unwrap();
+    let read_port = || {
+        let ports: serde_json::Value = serde_json::from_slice(&fs::read(&ports_path).ok()?).ok()?;
+        u16::try_from(ports["lease-0"].as_u64()?).ok()
+    };
+    let take_port = async {
+        let port = wait_for_value("the ports are picked", async || read_port()).await;
+        let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
+        let log = fs::File::options().read(true).write(true).open(&log_path);
+        fs::remove_file(&log_path).unwrap();
+        (listener, log.unwrap())
+    };
+    let ((), (listener, _log)) = tokio::join!(cluster.restart_nodes(), take_port);
+    assert_ne!(read_port(), Some(listener.local_addr().unwrap().port()));
+    deploy_and_invoke_example(&cluster).await;
 }
 
 #[tokio::test]

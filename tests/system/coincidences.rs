@@ -139,3 +139,27 @@ def handler(event, context): return image_value if get_clone_index() < 30 else o
         .await
         .assert_failure(refusal);
 }
+
+/// The first clone stalls in its hook, the fourth in its first probe, and the seventh after it has
+/// connected to a destination that is closed to probes.
+#[tokio::test]
+async fn clone_that_times_out_once_is_replaced() {
+    const SOURCE: &str = "import socket, time
+from clonesafe import register_after_restore
+'counter.test'.encode('idna')
+@register_after_restore
+def read_clone_index():
+    global index
+    index = int(socket.create_connection(('counter.test', 80)).recv(16))
+    if index == 0: time.sleep(60)
+def handler(event, context):
+    if index == 3: time.sleep(60)
+    if index == 6: socket.create_connection(('closed.test', 80)).recv(1)";
+    let deploy = async |cluster: &Cluster, counter| {
+        let closed = "[[outbound]]\ndestination = 'closed.test:80'";
+        let settings = format!("probes = [{{payload = '{{}}'}}]\n{counter}\n{closed}");
+        let directory = cluster.write_python_function("stalled", SOURCE, &settings);
+        cluster.try_deploy(directory, &[]).await
+    };
+    assert_acceptance(deploy, "did not finish within hook_timeout").await;
+}

@@ -9,7 +9,8 @@ const FUNCTION_NAME: &str = "http-adapters";
 const STATUS_SOURCE: &str = "import clonesafe
 ledger = clonesafe.Ledger()
 def handler(event, context):
-    ledger.stage_entries(context, [event['status']])
+    if not event.get('stages_nothing'):
+        ledger.stage_entries(context, [event['status']])
     return {'statusCode': event['status']}";
 
 /// Returns each adapter with a `POST` to `path` in each format that it takes.
@@ -104,7 +105,7 @@ async fn deploy_status_function(cluster: &Cluster, name: &str, table: &str) {
 /// `member` is the event's only member besides the status.
 async fn list_committed_statuses(cluster: &Cluster, name: &str, member: &str) -> Vec<u32> {
     let mut statuses = Vec::new();
-    for status in [200, 302, 402, 404, 500, 503] {
+    for status in [200, 302, 307, 402, 404, 500, 503] {
         let entry_count = cluster.count_ledger_entries().await;
         let event = json!({member: "POST", "status": status});
         let response = invoke_until_answered(cluster, name, event).await;
@@ -123,17 +124,24 @@ async fn list_committed_statuses(cluster: &Cluster, name: &str, member: &str) ->
 async fn manifest_selects_the_statuses_that_commit() {
     let cluster = Cluster::start_default().await;
     for (name, table, expected) in [
-        ("absent", "", &[200, 302, 402, 404][..]),
+        ("absent", "", &[200, 302, 307, 402][..]),
         ("default", "[http]", &[200, 302, 402]),
         ("empty", "[http]\ncommit_statuses = []", &[200, 302]),
-        ("listed", "http.commit_statuses = [503]", &[200, 302, 503]),
+        (
+            "listed",
+            "http.commit_statuses = [307, 503]",
+            &[200, 302, 307, 503],
+        ),
     ] {
         deploy_status_function(&cluster, name, table).await;
         let statuses = list_committed_statuses(&cluster, name, "httpMethod").await;
         assert_eq!(statuses, expected, "{table}");
         let statuses = list_committed_statuses(&cluster, name, "method").await;
-        assert_eq!(statuses, [200, 302, 402, 404, 500, 503], "{table}");
+        assert_eq!(statuses, [200, 302, 307, 402, 404, 500, 503], "{table}");
     }
+    let event = json!({"httpMethod": "GET", "status": 404, "stages_nothing": true});
+    let response = invoke_until_answered(&cluster, "absent", event).await;
+    assert!(response.is_acknowledged(), "{response:?}");
 }
 
 #[tokio::test]
@@ -143,7 +151,7 @@ async fn function_of_the_last_release_still_commits_status_4xx_but_not_5xx() {
     deploy_status_function(&cluster, "released", "").await;
     cluster.restart_with_binary(Binary::Current).await;
     let statuses = list_committed_statuses(&cluster, "released", "httpMethod").await;
-    assert_eq!(statuses, [200, 302, 402, 404]);
+    assert_eq!(statuses, [200, 302, 307, 402, 404]);
 }
 
 #[tokio::test]

@@ -105,6 +105,11 @@ async fn no_changing_command_succeeds_on_an_empty_response() {
         "join-tokens create",
         "join-tokens revoke 0123456789ab",
         "hosts remove host-0",
+        "messages cancel app order",
+        "messages resume app",
+        "messages redrive app --all",
+        "feed enable app",
+        "logs app",
     ] {
         let command = create_mock_command(&url, &Vec::from_iter(text.split(' ')));
         let output = run_command(command).await;

@@ -167,6 +167,24 @@ async fn check_limits(cluster: &Cluster) {
 }
 
 #[tokio::test]
+async fn result_after_the_kill_of_a_child_for_memory_does_not_commit() {
+    let source = "import os
+def handler(event, context):
+    if (pid := os.fork()) == 0:
+        os._exit(len(b'x' * 2**28))
+    return os.waitpid(pid, 0)[1]";
+    let cluster = Cluster::start_default().await;
+    if !cluster.read_log("host-0").contains("uses_cgroups=true") {
+        return clonesafe_test_support::report_skipped_check("cgroups");
+    }
+    let settings = "memory_mib = 64\nclone_check.enabled = false";
+    let directory = cluster.write_python_function("child", source, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    let response = (cluster.get_client().invoke_function("child", "a", "{}")).await;
+    assert!([429, 503, 504].contains(&response.status), "{response:?}");
+}
+
+#[tokio::test]
 async fn worker_over_a_limit_is_killed_alone() {
     let cluster = Cluster::start_default().await;
     check_limits(&cluster).await;

@@ -287,17 +287,23 @@ async fn released_data_survives_an_upgrade_and_a_downgrade() {
 
 #[tokio::test]
 async fn released_ha_cluster_survives_an_upgrade_and_a_downgrade() {
+    check_replicated_upgrade(Binary::Released).await;
+}
+
+#[tokio::test]
+async fn last_release_ha_cluster_survives_an_upgrade_and_a_downgrade() {
+    check_replicated_upgrade(Binary::LastRelease).await;
+}
+
+async fn check_replicated_upgrade(release: Binary) {
     let deployments = [RUST_SQL, PYTHON_SECRETS];
-    let mut scenario = Scenario::start_released_cluster(Binary::Released, &["--ha"]).await;
+    let mut scenario = Scenario::start_released_cluster(release, &["--ha"]).await;
     join_all(deployments.map(|item| item.deploy_version(&scenario))).await;
     scenario.commit_requests("released", &deployments).await;
     let config_path = (scenario.cluster.get_data_directory()).join("replication.json");
     let expected_config = fs::read(&config_path).unwrap();
 
-    for (binary, id_prefix) in [
-        (Binary::Current, "upgraded"),
-        (Binary::Released, "downgraded"),
-    ] {
+    for (binary, id_prefix) in [(Binary::Current, "upgraded"), (release, "downgraded")] {
         scenario.restart_and_verify(binary).await;
         scenario.commit_requests(id_prefix, &deployments).await;
         let is_unchanged = fs::read(&config_path).unwrap() == expected_config;
@@ -382,8 +388,8 @@ async fn running_first_release_nodes_change_nothing_after_the_migration() {
 fn released_migrations_are_unchanged() {
     let directory = "crates/database/migrations";
     let entries =
-        Vec::from_iter(fs::read_dir(Binary::Released.find_source_path(directory)).unwrap());
-    assert!(entries.len() >= 24, "{entries:?}");
+        Vec::from_iter(fs::read_dir(Binary::LastRelease.find_source_path(directory)).unwrap());
+    assert!(entries.len() >= 35, "{entries:?}");
     for entry in entries.into_iter().map(Result::unwrap) {
         let path = find_repository_path(directory).join(entry.file_name());
         assert!(

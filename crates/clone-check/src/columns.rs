@@ -127,6 +127,9 @@ impl ColumnReader {
     }
 }
 
+/// The length of an AES-GCM nonce.
+const MIN_BYTE_ARRAY_LENGTH: usize = 12;
+
 /// The remaining segments of each exempt pointer that matches the path so far.
 type Exemptions<'a> = [&'a [String]];
 
@@ -160,6 +163,15 @@ impl Traversal<'_> {
                 }
             }
             Node::Array(elements) => {
+                // `Buffer` and `Vec<u8>` have this form, in which a frozen part spans several numbers.
+                if elements.len() >= MIN_BYTE_ARRAY_LENGTH
+                    && exemptions.is_empty()
+                    && let Some(bytes) = (elements.iter())
+                        .map(|element| element.get().parse().ok())
+                        .collect::<Option<Vec<u8>>>()
+                {
+                    self.push_value(&bytes, ValueType::Text);
+                }
                 for (index, element) in elements.into_iter().enumerate() {
                     let exemptions = descend_exemptions(exemptions, |pattern| {
                         pattern == WILDCARD || pattern.parse() == Ok(index)

@@ -67,7 +67,7 @@ impl ZoneOption {
 }
 
 /// The service options that `up` has too.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct CertificateOptions {
     /// How long the certificates that this node signs are valid; a gateway signs those of hosts
     #[arg(long, value_name = "DURATION", value_parser = parse_certificate_lifetime)]

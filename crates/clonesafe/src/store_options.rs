@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clonesafe_gateway::S3Location;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct S3Options {
     /// Store images in this S3 bucket: https://HOST[:PORT]/BUCKET[/PREFIX]
     #[arg(long, value_name = "URL", requires = "store_s3_credentials")]

@@ -29,7 +29,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::cells::CellPeers;
-use crate::cells::{ControlCell, ReservationRelay};
+use crate::cells::{ControlCell, ReservationRelay, RetainedExport};
 pub use crate::http::build_router;
 pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
 use crate::image_store::{ImageStore, LiveHosts};
@@ -54,6 +54,7 @@ pub struct ControlConfig {
 pub struct ControlPlane {
     invoke_path: Arc<InvokePath>,
     cells: Vec<ControlCell>,
+    retained_export: RetainedExport,
     store: ImageStore,
     region: String,
     deployment_permits: Arc<Semaphore>,
@@ -75,6 +76,7 @@ impl ControlPlane {
                 request_search_lock: Arc::default(),
             })),
             invoke_path,
+            retained_export: RetainedExport::default(),
             store: ImageStore::open_location(config.store_location)?,
             region: config.region,
             deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
@@ -101,6 +103,8 @@ impl ControlPlane {
         tokio::select! {
             never = self.store.monitor_identity(), if cell_index == 0 => never,
             never = cells::follow_catalog(self.get_catalog_cell(), &self.cells[cell_index]), if cell_index > 0 => never,
+            never = self.retained_export.refresh_continuously(&self.invoke_path.cells), if cell_index == 0 && self.cells.len() > 1 => never,
+            never = self.retained_export.import_continuously(self.get_catalog_cell(), &self.cells[cell_index]), if cell_index > 0 => never,
             never = image_manifests::check_formats(routing, &self.store) => never,
             never = deploy::reload_current_versions(routing, database) => never,
         }

@@ -327,16 +327,20 @@ impl Database {
                     WHERE placements.cell_index <> cell.cell_index)
                 GROUP BY function_name
             ) AS active USING (function_name)
-            WHERE NOT is_deleted ORDER BY function_name";
+            RIGHT JOIN (SELECT) AS single_row ON NOT is_deleted ORDER BY function_name";
         let mut catalog = Catalog::default();
         for row in self.query_rows(sql, parameters![], READ_TIMEOUT).await? {
             catalog.has_cells = row.get("has_cells");
+            // Without a function, the only row has none.
+            let Some(name) = row.get("function_name") else {
+                break;
+            };
             let numbers: Vec<i32> = row.get("numbers");
             for (number, encoded) in numbers.into_iter().zip(row.get::<_, Vec<_>>("encoded")) {
                 catalog.versions.push(decode_version(number, encoded)?);
             }
             catalog.functions.push(FunctionTraffic {
-                name: row.get("function_name"),
+                name,
                 current_version: get_number(&row, "current_number"),
                 is_current_version_revoked: row.get("is_revoked"),
                 canary_version: get_number(&row, "canary_number"),

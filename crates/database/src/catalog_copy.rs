@@ -1,8 +1,10 @@
-//! Copies the catalog from the database of cell 0 to that of another cell.
+//! Copies the catalog from the database of cell 0 to that of another cell, and merges what a restored
+//! catalog has lost in the other direction.
 
 use clonesafe_protocol::keys::{KeyError, KeyPurpose, KeyRing};
 use serde_json::Value;
 
+use crate::cells::convert_index;
 use crate::timeouts::{FAILOVER_TIMEOUT, READ_TIMEOUT};
 use crate::{Database, DatabaseError, parameters};
 
@@ -19,7 +21,24 @@ const ENCRYPTED_COLUMNS: [(&str, &str, &[&str]); 2] = [
 /// The document of `export_catalog.sql`.
 pub struct CatalogExport(Value);
 
+/// What cell 0 has yet to merge.
+pub struct MergeStatus {
+    restored_at_us: i64,
+    /// Cell 0 commits nothing until it has merged those cells.
+    pub is_outdated: bool,
+    pub unmerged_cells: Vec<usize>,
+}
+
 impl CatalogExport {
+    pub fn has_digest(&self, digest: &str) -> bool {
+        self.0["digest"] == digest
+    }
+
+    /// Marks it for an import at any later time, which an outdated cell ignores.
+    pub fn mark_as_retained(&mut self) {
+        self.0["is_retained"] = true.into();
+    }
+
     /// Each cell has a key ring of its own.
     fn reencrypt_document(&self, source: &KeyRing, target: &KeyRing) -> Result<Value, KeyError> {
         let mut document = self.0.clone();
@@ -49,6 +68,34 @@ impl Database {
     pub async fn get_imported_digest(&self) -> Result<Option<String>, DatabaseError> {
         let sql = "SELECT (SELECT catalog_digest FROM clonesafe.current_cell WHERE unfenced_version_ids = '{}')";
         Ok(self.query_rows(sql, parameters![], READ_TIMEOUT).await?[0].get(0))
+    }
+
+    pub async fn load_merge_status(&self) -> Result<MergeStatus, DatabaseError> {
+        let sql = "SELECT restored_at_us, clonesafe.is_cell_outdated(),
+            ARRAY(SELECT cell_index FROM clonesafe.unmerged_cells ORDER BY cell_index) FROM clonesafe.history";
+        let row = (self.query_rows(sql, parameters![], READ_TIMEOUT).await?).remove(0);
+        Ok(MergeStatus {
+            restored_at_us: row.get(0),
+            is_outdated: row.get(1),
+            unmerged_cells: Vec::from_iter(row.get::<_, Vec<_>>(2).into_iter().map(convert_index)),
+        })
+    }
+
+    /// Adds to this catalog what only `other_cell` has. `status` is this database's.
+    pub async fn merge_cell(
+        &self,
+        status: &MergeStatus,
+        other_cell: &Self,
+    ) -> Result<(), DatabaseError> {
+        let (sql, other_cell) = (
+            "SELECT clonesafe.export_cell_state()",
+            other_cell.with_barrier(),
+        );
+        let rows = other_cell.query_rows(sql, parameters![], FAILOVER_TIMEOUT);
+        let document: Option<String> = rows.await?[0].get(0);
+        let parameters = parameters![status.restored_at_us, document];
+        let call = self.call_procedure("clonesafe.merge_cell", parameters, FAILOVER_TIMEOUT);
+        call.await.map(drop)
     }
 
     /// The result has every change that was acknowledged before the call.

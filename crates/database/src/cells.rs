@@ -1,6 +1,6 @@
 //! Forming cells, and reading their layout and the placements of functions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use clonesafe_protocol::cells::{CellLayout, MAX_CELL_COUNT, Placement};
 use clonesafe_protocol::rpc::Service;
@@ -86,6 +86,7 @@ pub async fn form_cells(databases: &[Database]) -> Result<(), CellError> {
     };
     let is_formed = databases[0].load_layout().await?.is_some();
     let mut indexes_by_id = HashMap::new();
+    let mut are_others_in_use = false;
     for (given_index, database) in databases.iter().enumerate() {
         let (database_id, is_used) = database.inspect_database().await?;
         if let Some(stored_index) = indexes_by_id.insert(database_id, given_index) {
@@ -100,9 +101,15 @@ pub async fn form_cells(databases: &[Database]) -> Result<(), CellError> {
             None if is_used && given_index > 0 => return Err(CellError::UsedDatabase(given_index)),
             None => {}
         }
+        are_others_in_use |= given_index > 0 && is_used;
     }
     for (index, database) in (0..count).zip(databases).rev() {
-        let parameters = parameters![expected.catalog_id, i32::from(index), i32::from(count)];
+        let parameters = parameters![
+            expected.catalog_id,
+            i32::from(index),
+            i32::from(count),
+            are_others_in_use
+        ];
         (database.call_procedure("clonesafe.form_cell", parameters, FAILOVER_TIMEOUT)).await?;
         // A concurrent call can have had another list.
         let layout = database.load_layout().await?;
@@ -153,6 +160,13 @@ impl Database {
         Ok(placements.collect())
     }
 
+    /// Returns the functions whose placement differs between cells, or may differ.
+    pub async fn load_placement_conflicts(&self) -> Result<HashSet<String>, DatabaseError> {
+        let sql = "SELECT function_name FROM clonesafe.placement_conflicts";
+        let rows = self.query_rows(sql, parameters![], READ_TIMEOUT).await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
     /// Stores `placement` unless the function has one, and returns the stored one.
     pub async fn place_function(
         &self,
@@ -181,7 +195,7 @@ impl Database {
     }
 }
 
-fn convert_index(index: i32) -> usize {
+pub(crate) fn convert_index(index: i32) -> usize {
     index.cast_unsigned() as usize
 }
 

@@ -11,6 +11,7 @@ use tokio_postgres::{AsyncMessage, Client, Error, Row, Statement};
 use crate::DatabaseError;
 use crate::member_list::MemberList;
 use crate::members::Member;
+use crate::reloads::LOAD_TIME_SQL;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -19,7 +20,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// value across configuration reloads. Plans are made once and use indexes, although the tables may
 /// be empty at that time. Keepalives free the backends of a node that was cut off. The largest
 /// response fits into `work_mem`, and so does not pass through a temporary file. The schema's triggers
-/// do not fire in a replica's session, and only a privileged role can change that.
+/// do not fire in a replica's session, and only a privileged role can change that. The routines also
+/// depend on the default syntax of literals and of values as text.
 const SESSION_SETTINGS: &str = "
     SET client_min_messages = warning;
     SET statement_timeout = 0;
@@ -31,6 +33,16 @@ const SESSION_SETTINGS: &str = "
     SELECT set_config('synchronous_commit', current_setting('synchronous_commit'), false);
     SELECT set_config('session_replication_role', 'origin', false)
         WHERE has_parameter_privilege('session_replication_role', 'SET');
+    SET standard_conforming_strings = on;
+    SET quote_all_identifiers = off;
+    SET array_nulls = on;
+    SET transform_null_equals = off;
+    SET bytea_output = hex;
+    SET extra_float_digits = 1;
+    SET DateStyle = 'ISO, MDY';
+    SET plpgsql.extra_warnings = none;
+    SET plpgsql.extra_errors = none;
+    SET IntervalStyle = postgres;
     SET plan_cache_mode = force_generic_plan;
     SET enable_seqscan = off;
     SET enable_bitmapscan = off;
@@ -48,13 +60,20 @@ const SETTINGS_CHECK_SQL: &str =
 
 type Messages = BoxStream<'static, Result<AsyncMessage, Error>>;
 
+/// Follows each prepared statement, if commits must wait for a standby.
+struct SettingsCheck {
+    statement: Statement,
+    members: MemberList,
+    /// The backend's probed reload, unless the list of standbys is constant.
+    load_time: Option<String>,
+}
+
 pub(crate) struct Connection {
     client: Client,
     /// Polling this stream performs the connection's I/O. Dropping it closes the socket.
     messages: Messages,
     statements: HashMap<String, Statement>,
-    /// Follows each prepared statement, if commits must wait for a standby.
-    settings_check: Option<(Statement, MemberList)>,
+    settings_check: Option<SettingsCheck>,
 }
 
 impl Connection {
@@ -82,9 +101,18 @@ impl Connection {
     pub(crate) async fn require_replication(
         &mut self,
         members: MemberList,
+        load_time: Option<String>,
     ) -> Result<(), DatabaseError> {
-        let request = self.client.prepare(SETTINGS_CHECK_SQL);
-        self.settings_check = Some((drive_request(&mut self.messages, request).await?, members));
+        let sql = match load_time {
+            Some(_) => format!("{SETTINGS_CHECK_SQL}, ({LOAD_TIME_SQL})"),
+            None => SETTINGS_CHECK_SQL.to_owned(),
+        };
+        let statement = drive_request(&mut self.messages, self.client.prepare(&sql)).await?;
+        self.settings_check = Some(SettingsCheck {
+            statement,
+            members,
+            load_time,
+        });
         Ok(())
     }
 
@@ -119,16 +147,21 @@ impl Connection {
             self.statements.insert(sql.to_owned(), statement);
         }
         let request = self.client.query(&self.statements[sql], parameters);
-        let Some((check, members)) = &self.settings_check else {
+        let Some(check) = &self.settings_check else {
             return drive_request(&mut self.messages, request).await;
         };
         // Both are sent at once and in this order, so the check adds no round trip.
-        let requests = futures::future::try_join(request, self.client.query_one(check, &[]));
+        let check_request = self.client.query_one(&check.statement, &[]);
+        let requests = futures::future::try_join(request, check_request);
         let (rows, check_row) = drive_request(&mut self.messages, requests).await?;
         // A read must not be confirmed by a machine that its primary has replaced.
-        members.adopt_addresses(check_row.get(1));
+        check.members.adopt_addresses(check_row.get(1));
         if !check_row.get::<_, bool>(0) {
             let cause = "synchronous_standby_names or fsync was turned off";
+            return Err(DatabaseError::Connection(cause.into()));
+        }
+        if (check.load_time.as_deref()).is_some_and(|time| time != check_row.get::<_, &str>(2)) {
+            let cause = "the server has reloaded its configuration";
             return Err(DatabaseError::Connection(cause.into()));
         }
         Ok(rows)

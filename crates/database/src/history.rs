@@ -13,6 +13,12 @@ use crate::marker_log::{MarkerLog, SavedMarker};
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
+/// Has a row in a database that another cluster or cell uses, which has lost nothing. An unused one has
+/// replaced this node's own, and is marked as lost, so that no new node starts on it.
+const FOREIGN_DATABASE_SQL: &str = "
+    SELECT FROM clonesafe.cluster_identity
+    WHERE cluster_id <> $1 AND EXISTS (SELECT FROM clonesafe.key_ring)";
+
 pub(crate) struct History {
     /// `None` in a process that is no node.
     log: Option<&'static MarkerLog>,
@@ -92,6 +98,19 @@ impl History {
     pub(crate) async fn sync_markers(&self) {
         if let Some(log) = self.log {
             log.sync_markers().await;
+        }
+    }
+
+    /// Must precede a connection's first [`Self::check_primary`], which would mark another database.
+    pub(crate) async fn check_identity(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<(), DatabaseError> {
+        let cluster_id = self.state.lock().cluster_id;
+        let rows = (connection.query_rows(FOREIGN_DATABASE_SQL, &[&cluster_id])).await?;
+        match cluster_id == 0 || rows.is_empty() {
+            true => Ok(()),
+            false => Err(DatabaseError::ForeignMarkers),
         }
     }
 

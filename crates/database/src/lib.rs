@@ -29,6 +29,7 @@ mod pool;
 mod primary;
 mod primary_view;
 mod read_confirmation;
+mod reloads;
 mod replication_wait;
 mod request_history;
 mod restore;
@@ -45,7 +46,7 @@ mod tls;
 
 pub use audit::OrphanEntries;
 pub use catalog::{StoredVersion, TrafficOutcome};
-pub use catalog_copy::CatalogExport;
+pub use catalog_copy::{CatalogExport, MergeStatus};
 pub use cells::{CellError, check_layout, form_cells};
 pub use credentials::MAX_CREDENTIAL_COUNT;
 pub use error::DatabaseError;

@@ -8,7 +8,7 @@ use crate::connection::Connection;
 
 /// The script at index N has version N + 1. A schema with later versions is accepted, so a
 /// migration must keep the previous release working.
-const SCRIPTS: [&str; 35] = [
+const SCRIPTS: [&str; 38] = [
     include_str!("../migrations/1_history.sql"),
     include_str!("../migrations/2_catalog.sql"),
     include_str!("../migrations/3_leases.sql"),
@@ -44,6 +44,9 @@ const SCRIPTS: [&str; 35] = [
     include_str!("../migrations/33_zones.sql"),
     include_str!("../migrations/34_messages.sql"),
     include_str!("../migrations/35_ledger_feed.sql"),
+    include_str!("../migrations/36_staged_calls.sql"),
+    include_str!("../migrations/37_restored_cells.sql"),
+    include_str!("../migrations/38_sql_contract.sql"),
 ];
 
 /// Applied only together with the last script, so a node never replaces a later release's definition.

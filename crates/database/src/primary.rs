@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::future::ready;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -15,6 +17,7 @@ use crate::history::History;
 use crate::lock_monitor::MonitorState;
 use crate::member_list::MemberList;
 use crate::migrations::apply_migrations;
+use crate::reloads::ReloadProbes;
 use crate::replication_wait::confirm_replication_wait;
 use crate::ring_copy::RingCopy;
 use crate::spare_connections::SpareConnections;
@@ -55,6 +58,13 @@ pub(crate) struct Primary {
     pub(crate) incarnation_id: Option<u64>,
 }
 
+impl Primary {
+    /// An agent passes the list on its server's command line, which no reload overrides.
+    pub(crate) fn has_constant_standby_names(&self) -> bool {
+        self.incarnation_id.is_some()
+    }
+}
+
 #[derive(Default)]
 struct Inspection {
     /// `None` for a standby.
@@ -74,6 +84,7 @@ pub(crate) struct PrimaryTracker {
     pub(crate) lock_monitor: watch::Sender<MonitorState>,
     /// The number that the database has given to the first primary that this tracker has reached.
     pub(crate) first_server_number: OnceLock<i64>,
+    pub(crate) reload_probes: ReloadProbes,
     reports: Mutex<Vec<Report>>,
     report_change: Notify,
     /// When the selected primary last answered a poll.
@@ -125,6 +136,7 @@ impl PrimaryTracker {
             lock_monitor: watch::Sender::new(MonitorState::Absent),
             ring_copies: Mutex::default(),
             first_server_number: OnceLock::new(),
+            reload_probes: ReloadProbes::default(),
             members,
             history,
             statement_start_times: Mutex::default(),
@@ -175,17 +187,26 @@ impl PrimaryTracker {
     ) -> Result<Connection, DatabaseError> {
         let mut connection = self.connect_member(primary.member_index).await?;
         if self
-            .inspect_member(primary.member_index, &mut connection)
+            .inspect_member(primary.member_index, &mut connection, &mut None)
             .await?
             .primary
             != Some(primary)
         {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
+        self.history.check_identity(&mut connection).await?;
         self.history.check_primary(&mut connection).await?;
         self.check_key_ring(&mut connection).await?;
         if self.members.count_members() > 1 {
-            connection.require_replication(self.members.clone()).await?;
+            let mut load_time = None;
+            if !primary.has_constant_standby_names() {
+                let member = &self.members.get_member(primary.member_index);
+                let probes = &self.reload_probes;
+                let confirmation = probes.confirm_load_time(primary, member, &mut connection);
+                load_time = Some(limit_poll(confirmation).await?);
+            }
+            let members = self.members.clone();
+            connection.require_replication(members, load_time).await?;
         }
         Ok(connection)
     }
@@ -222,16 +243,18 @@ impl PrimaryTracker {
     ) -> Result<Infallible, DatabaseError> {
         let member = &self.members.get_member(member_index);
         let mut connection = Connection::open(member).await?;
-        let mut is_migrated = false;
+        let (mut is_migrated, mut restored_at_us) = (false, None);
         loop {
             let Inspection {
                 primary,
                 has_standby_names,
-            } = limit_poll(self.inspect_member(member_index, &mut connection)).await?;
+            } = limit_poll(self.inspect_member(member_index, &mut connection, &mut restored_at_us))
+                .await?;
             let mut report = Ok(primary);
             if primary.is_some() {
                 if !is_migrated {
                     apply_migrations(&mut connection).await?;
+                    limit_poll(self.history.check_identity(&mut connection)).await?;
                     let call = connection.query_rows("CALL clonesafe.record_server_start()", &[]);
                     let server_number = limit_poll(call).await?[0].get(0);
                     self.first_server_number.get_or_init(|| server_number);
@@ -258,7 +281,12 @@ impl PrimaryTracker {
                 }
             }
             let is_usable = matches!(report, Ok(Some(_)));
-            self.record_report(member_index, report);
+            let is_lost = report == Err(DatabaseError::LostHistory);
+            if self.record_report(member_index, report)
+                && let Some(primary) = primary.filter(|_| is_lost)
+            {
+                self.log_lost_history(primary).await;
+            }
             self.wait_for_next_poll(member_index, primary, &mut connection)
                 .await?;
             // A single address can lead to another server by now.
@@ -320,6 +348,7 @@ impl PrimaryTracker {
         &self,
         member_index: usize,
         connection: &mut Connection,
+        restored_at_us: &mut Option<i64>,
     ) -> Result<Inspection, DatabaseError> {
         let row = match connection.query_rows(INSPECTION_SQL, &[]).await {
             Err(error) if error.is_unsupported() => {
@@ -327,7 +356,11 @@ impl PrimaryTracker {
             }
             result => result?.remove(0),
         };
-        self.members.adopt_addresses(row.get("member_addresses"));
+        let setting = row.get("member_addresses");
+        (self
+            .members
+            .follow_member(connection, setting, restored_at_us))
+        .await?;
         let require = |name, requirement, is_safe: &dyn Fn(&str) -> bool| match row.get(name) {
             value if is_safe(value) => Ok(()),
             value => Err(DatabaseError::UnsafeSetting {
@@ -367,24 +400,42 @@ impl PrimaryTracker {
         })
     }
 
-    fn record_report(&self, member_index: usize, report: Report) {
+    /// Another node can mark a deposed primary before this one has polled the successor. So only
+    /// answers that the other members give from now on can show that no successor exists.
+    async fn log_lost_history(&self, primary: Primary) {
+        let is_successor = async |index| {
+            let mut connection = Connection::open(&self.members.get_member(index)).await?;
+            let other = self
+                .inspect_member(index, &mut connection, &mut None)
+                .await?
+                .primary;
+            Ok(other.is_some_and(|other| other.timeline > primary.timeline))
+        };
+        let indexes = (0..self.members.count_members()).filter(|i| *i != primary.member_index);
+        let polls = FuturesUnordered::from_iter(indexes.map(|i| limit_poll(is_successor(i))));
+        let member = &self.members.get_member(primary.member_index).address;
+        if polls.any(|result| ready(result == Ok(true))).await {
+            tracing::warn!(member, "ignoring a deposed primary");
+        } else {
+            let error = DatabaseError::LostHistory;
+            tracing::error!(member, %error, "refusing database member");
+        }
+    }
+
+    /// Returns whether `report` differs from the member's last one.
+    fn record_report(&self, member_index: usize, report: Report) -> bool {
         let mut reports = self.reports.lock();
         if reports[member_index] == report {
-            return;
+            return false;
         }
         let member = &self.members.get_member(member_index).address;
-        let has_successor = (reports.iter().enumerate())
-            .any(|(index, other)| index != member_index && matches!(other, Ok(Some(_))));
         match &report {
             Ok(None) if self.members.count_members() == 1 => {
                 tracing::warn!(member, "the database address leads to a standby");
             }
-            Ok(_) => {}
+            Ok(_) | Err(DatabaseError::LostHistory) => {}
             Err(error @ DatabaseError::NoReplicationWait) => {
                 tracing::warn!(member, %error, "probing the database primary again");
-            }
-            Err(DatabaseError::LostHistory) if has_successor => {
-                tracing::warn!(member, "ignoring a deposed primary");
             }
             Err(error) if is_unreachable(error) => {
                 tracing::warn!(member, %error, "database member is unreachable");
@@ -401,6 +452,7 @@ impl PrimaryTracker {
             }
             self.selection.send_replace(selected);
         }
+        true
     }
 }
 

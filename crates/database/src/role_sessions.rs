@@ -36,6 +36,11 @@ impl PrimaryWatch {
 }
 
 impl Database {
+    /// Watches the primary that is selected now.
+    pub fn watch_primary(&self) -> PrimaryWatch {
+        PrimaryWatch(self.tracker.selection.subscribe())
+    }
+
     /// Returns a socket whose server awaits the first query. `options` are command-line options for
     /// the backend: they override the role's own defaults, and `RESET` returns to them.
     pub async fn open_role_socket(

@@ -48,6 +48,24 @@ async fn entry_without_a_request_is_an_orphan() {
 }
 
 #[tokio::test]
+async fn text_formats_do_not_depend_on_the_server() {
+    let server = TemporaryServer::start().await.unwrap();
+    let options = [
+        "standard_conforming_strings=off",
+        "quote_all_identifiers=on",
+        "bytea_output=escape",
+        "DateStyle=German",
+    ];
+    let options = options.join("%20-c").replace('=', "%3D");
+    let url = format!("{}?options=-c{options}", server.get_url());
+    let database = Database::connect(&url).await.unwrap();
+    let sql = r"SELECT format('%s %I %s %s', $$a$$::bytea, 'b', date '2027-01-02',
+        current_setting('standard_conforming_strings'))";
+    let rows = database.query_rows(sql, parameters![], TIMEOUT).await;
+    assert_eq!(rows.unwrap()[0].get::<_, &str>(0), r"\x61 b 2027-01-02 on");
+}
+
+#[tokio::test]
 async fn unsafe_setting_is_refused_by_name() {
     let mut server = TemporaryServer::start().await.unwrap();
     let administrator = Database::connect(server.get_url()).await.unwrap();
@@ -192,5 +210,38 @@ async fn new_epoch_of_a_host_without_images_changes_its_route() {
         let addresses = Vec::from_iter(routes.iter().map(|route| &route.address));
         assert_eq!(addresses, [address], "epoch {epoch} was not noticed");
         known_digests = vec![routes[0].digest];
+    }
+}
+
+#[tokio::test]
+async fn cell_refuses_the_announcements_and_commits_of_release_0_2_0() {
+    let server = TemporaryServer::start().await.unwrap();
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let statements = [
+        "CALL clonesafe.announce_service_with_keys(NULL, 1, 'address', 1, 1000, '{}')".to_owned(),
+        format!(
+            "CALL clonesafe.commit_requests_v2(NULL{})",
+            ", '{}'".repeat(19)
+        ),
+    ];
+    for statement in &statements {
+        database
+            .query_rows(statement, parameters![], TIMEOUT)
+            .await
+            .unwrap();
+    }
+    let formation = "CALL clonesafe.form_cell(NULL, 1, 0, 2)";
+    database
+        .query_rows(formation, parameters![], TIMEOUT)
+        .await
+        .unwrap();
+    for statement in &statements {
+        let result = database.query_rows(statement, parameters![], TIMEOUT).await;
+        assert!(
+            result
+                .unwrap_err()
+                .to_string()
+                .contains("has several cells")
+        );
     }
 }

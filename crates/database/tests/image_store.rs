@@ -265,3 +265,27 @@ async fn revocation_leaves_the_objects_of_a_running_deploy_and_the_files_of_a_ru
     );
     assert_eq!(index.collect_names().await, erased_names);
 }
+
+#[tokio::test]
+async fn restore_keeps_the_objects_of_unfinished_deploys_for_a_day() {
+    let (_server, index) = Index::start_database().await;
+    index.store_object("uploaded", "uploaded").await;
+    index.store_object("pinned", "pinned").await;
+    assert!(index.pin_objects(1, &["pinned"]).await);
+    index.reserve_name("reserved", "reserved").await;
+    index.pass_grace_period().await;
+    index
+        .run_statement("CALL clonesafe.accept_restore(false)")
+        .await;
+    for _ in 0..7 {
+        index.pass_grace_period().await;
+    }
+    assert_eq!(index.collect_names().await, [""; 0]);
+    for _ in 0..2 {
+        index.pass_grace_period().await;
+    }
+    assert_eq!(
+        index.collect_names().await,
+        ["pinned", "reserved", "uploaded"]
+    );
+}

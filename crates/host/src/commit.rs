@@ -73,17 +73,22 @@ impl Rejection {
 
 type CommitBatcher = Batcher<Arc<CommitItem>, Option<CommitOutcome>>;
 
-pub struct CommitClient {
+struct CommitQueue {
     /// For small and for large commits, which share no connection. The output is `None` if the node has
     /// fenced an item because it ignored its takeover.
     batchers: [CommitBatcher; 2],
-    /// By function, for small commits that may reserve a value in another cell. During that cell's outage
-    /// they occupy every batch in flight.
-    function_batchers: Mutex<HashMap<String, CommitBatcher>>,
-    spawn_function_batcher: Box<dyn Fn() -> CommitBatcher + Send + Sync>,
-    /// Whether the last answer came from such a node, which is of release 0.2.0.
-    ignores_takeovers: Arc<AtomicBool>,
     shares: ByteShares,
+}
+
+pub struct CommitClient {
+    shared_queue: Arc<CommitQueue>,
+    /// By function, for commits that may reserve a value in another cell. During that cell's outage
+    /// they occupy every batch in flight, and the share of large commits.
+    function_queues: Mutex<HashMap<String, Arc<CommitQueue>>>,
+    spawn_queue: Box<dyn Fn(ReplicaSet) -> Arc<CommitQueue> + Send + Sync>,
+    service: ReplicaSet,
+    /// Whether the last answer came from a node that ignores takeovers, which is of release 0.2.0.
+    ignores_takeovers: Arc<AtomicBool>,
     reachability: Arc<ReachabilityMonitor>,
 }
 
@@ -99,8 +104,6 @@ impl CommitClient {
             IDLE_PROBE_INTERVAL,
             commit_nothing,
         ));
-        // A large commit is slow on any node, so a copy follows only when a small one would time out.
-        let large_service = (service.clone_with_new_connections()).with_hedge_delay(CALL_TIMEOUT);
         let ignores_takeovers = Arc::default();
         let shared = (Arc::clone(&reachability), Arc::clone(&ignores_takeovers));
         let spawn_batcher = move |(service, call_timeout)| {
@@ -115,18 +118,22 @@ impl CommitClient {
             });
             Batcher::spawn(BATCH_LIMITS, move |items| sender.clone().send_batch(items))
         };
+        let spawn_queue = move |service: ReplicaSet| {
+            // A large commit is slow on any node, so a copy follows only when a small one would time out.
+            let large_service =
+                (service.clone_with_new_connections()).with_hedge_delay(CALL_TIMEOUT);
+            Arc::new(CommitQueue {
+                batchers: [(service, CALL_TIMEOUT), (large_service, LARGE_CALL_TIMEOUT)]
+                    .map(&spawn_batcher),
+                shares: ByteShares::default(),
+            })
+        };
         Self {
-            batchers: [
-                (service.clone(), CALL_TIMEOUT),
-                (large_service, LARGE_CALL_TIMEOUT),
-            ]
-            .map(&spawn_batcher),
-            function_batchers: Mutex::default(),
-            spawn_function_batcher: Box::new(move || {
-                spawn_batcher((service.clone_with_new_connections(), CALL_TIMEOUT))
-            }),
+            shared_queue: spawn_queue(service.clone()),
+            function_queues: Mutex::default(),
+            spawn_queue: Box::new(spawn_queue),
+            service,
             ignores_takeovers,
-            shares: ByteShares::default(),
             reachability,
         }
     }
@@ -149,22 +156,23 @@ impl CommitClient {
         let byte_count = item.count_content_bytes();
         let is_large = byte_count > MAX_SMALL_COMMIT_BYTES;
         let function_name = item.key.as_ref().map_or("", |key| &key.function_name);
-        let permit = (self.shares).acquire_bytes(function_name, byte_count, is_large);
+        let may_reserve =
+            item.key.as_ref().is_some_and(|key| key.has_cells) && !item.unique_fields.is_empty();
+        let queue = match may_reserve {
+            true => Arc::clone(
+                (self.function_queues.lock().entry(function_name.to_owned())).or_insert_with(
+                    || (self.spawn_queue)(self.service.clone_with_new_connections()),
+                ),
+            ),
+            false => Arc::clone(&self.shared_queue),
+        };
+        let permit = (queue.shares).acquire_bytes(function_name, byte_count, is_large);
         // In an overload, every commit would otherwise get its turn too late to meet its deadline.
         let share_deadline = deadline - (deadline - Instant::now()) / 4;
         let Ok(_permit) = tokio::time::timeout_at(share_deadline, permit).await else {
             return CommitOutcome::Rejected(Rejection::Deadline);
         };
-        let may_reserve =
-            item.key.as_ref().is_some_and(|key| key.has_cells) && !item.unique_fields.is_empty();
-        let function_batcher = (may_reserve && !is_large).then(|| {
-            let mut batchers = self.function_batchers.lock();
-            (batchers
-                .entry(function_name.to_owned())
-                .or_insert_with(&self.spawn_function_batcher))
-            .clone()
-        });
-        let batcher = (function_batcher.as_ref()).unwrap_or(&self.batchers[usize::from(is_large)]);
+        let batcher = &queue.batchers[usize::from(is_large)];
         let (mut item, mut was_sent) = (Arc::new(item), false);
         loop {
             if is_large {

@@ -5,15 +5,15 @@ mod memory;
 mod priority;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use clonesafe_engine::Engine;
 use clonesafe_faults::is_injected;
 use clonesafe_image::Distributor;
 use clonesafe_protocol::rpc::{Catalog, FunctionVersion};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +23,7 @@ pub use self::load::CachedTree;
 use self::memory::MemoryBudget;
 pub use self::memory::{get_available_memory, wait_for_memory_shortage};
 use self::priority::Priority;
+use crate::outbound::PendingDeliveries;
 use crate::pool::Pool;
 use crate::version::Version;
 
@@ -87,6 +88,8 @@ pub struct ImageCache {
     budget: MemoryBudget,
     pool: Arc<Pool>,
     entries: RwLock<HashMap<u64, Entry>>,
+    /// By version ID. A dropped version's handlers and outbound connections can still be revoked.
+    retired_deliveries: Mutex<Vec<(u64, Weak<PendingDeliveries>)>>,
     load_permits: Semaphore,
     ready_set_change: Notify,
 }
@@ -104,6 +107,7 @@ impl ImageCache {
             budget: MemoryBudget::new(limit_mib),
             pool,
             entries: RwLock::default(),
+            retired_deliveries: Mutex::default(),
             load_permits: Semaphore::new(MAX_CONCURRENT_LOADS),
             ready_set_change: Notify::new(),
         }
@@ -247,11 +251,15 @@ impl ImageCache {
             .collect();
         drop(entries);
         for version in expired.iter().filter_map(Entry::get_version) {
-            if catalog.revoked_version_ids.contains(&version.id) {
-                version.routes.deliveries.revocation.cancel();
-            }
             self.retire_version(&version);
         }
+        (self.retired_deliveries.lock()).retain(|(version_id, deliveries)| {
+            let is_revoked = catalog.revoked_version_ids.contains(version_id);
+            if let Some(deliveries) = deliveries.upgrade().filter(|_| is_revoked) {
+                deliveries.revocation.cancel();
+            }
+            deliveries.strong_count() > 0
+        });
     }
 
     /// For a drained host, which would not learn that a version is revoked.
@@ -297,6 +305,8 @@ impl ImageCache {
     fn retire_version(&self, version: &Version) {
         tracing::info!(function = %version.function_name, version.id, "dropped an image");
         version.is_retired.store(true, Ordering::SeqCst);
+        let deliveries = Arc::downgrade(&version.routes.deliveries);
+        (self.retired_deliveries.lock()).push((version.id, deliveries));
         self.pool.terminate_idle_workers(version.id);
         self.ready_set_change.notify_one();
     }

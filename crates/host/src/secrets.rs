@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use crate::guest::Response;
+use crate::guest::{Response, redact_card_numbers};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
@@ -133,6 +133,14 @@ impl FunctionSecrets {
             let start = snapshot.find_partial_line(&redacted);
             redacted.truncate(start.unwrap_or(redacted.len()));
         }
+        // A secret's line can include JSON's own quotes and commas.
+        let is_json = |bytes: &[u8]| serde_json::from_slice::<serde::de::IgnoredAny>(bytes).is_ok();
+        if redacted != text && is_json(text) && !is_json(&redacted) {
+            let sanitized = redact_card_numbers(&redacted, false, None);
+            if !is_json(sanitized.as_bytes()) {
+                return Some(serde_json::json!(sanitized).to_string().into());
+            }
+        }
         Some(redacted)
     }
 
@@ -235,6 +243,19 @@ mod tests {
         let text = b"earlier-value, second line, ab, first li";
         let redacted = secrets.redact_text(text, true).unwrap();
         assert_eq!(redacted, b"[redacted], [redacted], ab, ");
+    }
+
+    #[test]
+    fn json_with_a_line_of_a_secret_stays_valid() {
+        let secrets = FunctionSecrets::default();
+        store_value(
+            &secrets,
+            "{\n  \"region\": \"eu\",\n  \"key\": 1\n}",
+            Instant::now(),
+        );
+        let redacted = secrets.redact_text(br#"{"region": "eu", "message": "paid"}"#, false);
+        let value: serde_json::Value = serde_json::from_slice(&redacted.unwrap()).unwrap();
+        assert_eq!(value, r#"{[redacted] "message": "paid"}"#);
     }
 
     #[test]

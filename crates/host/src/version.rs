@@ -8,7 +8,7 @@ use std::time::Duration;
 use clonesafe_engine::{CacheDirectory, Engine, EngineError, ExtraAddress, Limits, LoadedImage};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::outbound::OutboundError;
-use clonesafe_protocol::rpc::{FunctionConfig, HttpConfig};
+use clonesafe_protocol::rpc::FunctionConfig;
 use clonesafe_sql_endpoint::ImageSessions;
 use clonesafe_transport::ReplicaSet;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use crate::guest::FunctionLog;
 use crate::images::CachedTree;
 use crate::outbound::Routes;
 use crate::secrets::FunctionSecrets;
-use crate::worker::LifecycleLimits;
+use crate::worker::{LifecycleLimits, StatusRule};
 
 const GUEST_STATE_FILE_NAME: &str = "guest.json";
 
@@ -84,7 +84,7 @@ pub struct Version {
     pub has_early_output: bool,
     pub unique_fields: Vec<String>,
     pub call_targets: Vec<String>,
-    pub http: Option<HttpConfig>,
+    pub status_rule: StatusRule,
     pub secrets: Arc<FunctionSecrets>,
     /// The cache has dropped the version. Its workers terminate instead of becoming idle.
     pub is_retired: AtomicBool,
@@ -131,7 +131,7 @@ impl Version {
             routes,
             unique_fields: config.unique_fields.clone(),
             call_targets: config.call_targets.clone(),
-            http: config.http.clone(),
+            status_rule: StatusRule::new(config),
             limits: create_lifecycle_limits(config),
             log: Arc::new(FunctionLog::new(function_name, secrets.clone())),
             secrets,

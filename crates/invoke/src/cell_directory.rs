@@ -1,7 +1,8 @@
 //! Finds the cell of a request in a cluster with several. Buckets and placements never change, so the
-//! copy in any cell is valid, and routing needs no particular cell.
+//! copy in any cell is valid, and routing needs no particular cell. Every cell lists the exceptions, which
+//! release 0.3.0 has placed twice.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub struct CellDirectory {
 
 struct Placements {
     by_function: HashMap<String, Placement>,
+    /// Each cell's functions with conflicting placements.
+    conflicts: Vec<HashSet<String>>,
     /// When the last successful poll of each cell started.
     poll_times: Vec<Option<Instant>>,
 }
@@ -36,6 +39,7 @@ impl CellDirectory {
             layout: SetOnce::new(),
             placements: watch::Sender::new(Placements {
                 by_function: HashMap::new(),
+                conflicts: vec![HashSet::new(); cell_count],
                 poll_times: vec![None; cell_count],
             }),
             poll_requests: watch::Sender::default(),
@@ -81,14 +85,17 @@ impl CellDirectory {
     ) -> Infallible {
         let mut poll_requests = self.poll_requests.subscribe();
         // A placement is kept for good, so it must be one that no failover loses.
-        let database = database.with_barrier().without_marker_sync();
+        let confirmed_database = database.with_barrier().without_marker_sync();
         loop {
             poll_requests.mark_unchanged();
             let start_time = Instant::now();
             // The routing table's poll reports an outage.
-            if let Ok(loaded) = database.load_placements().await {
+            if let Ok(loaded) = confirmed_database.load_placements().await
+                && let Ok(conflicts) = database.load_placement_conflicts().await
+            {
                 self.placements.send_modify(|placements| {
                     placements.by_function.extend(loaded);
+                    placements.conflicts[cell_index] = conflicts;
                     placements.poll_times[cell_index] = Some(start_time);
                 });
             }
@@ -107,6 +114,20 @@ impl CellDirectory {
         names
     }
 
+    pub fn list_conflicts(&self) -> HashSet<String> {
+        self.placements
+            .borrow()
+            .conflicts
+            .iter()
+            .flatten()
+            .cloned()
+            .collect()
+    }
+
+    pub(crate) fn has_conflict(&self, function_name: &str) -> bool {
+        (self.placements.borrow().conflicts.iter()).any(|names| names.contains(function_name))
+    }
+
     pub(crate) fn get_placement(&self, function_name: &str) -> Option<Placement> {
         self.placements
             .borrow()
@@ -120,7 +141,8 @@ impl CellDirectory {
         (self.layout.wait().await).get_bucket_cell(function_name, key.as_bytes())
     }
 
-    /// For an unknown function, it waits until the cell of the request's bucket has been asked.
+    /// For an unknown function, it waits until cell 0 and the cell of the request's bucket have been asked.
+    /// Another cell can lack a placement after its outage, and before its first import.
     pub(crate) async fn find_cell_index(&self, function_name: &str, request_id: &str) -> usize {
         let bucket_cell = self.find_bucket_cell(function_name, request_id).await;
         let get_placement =
@@ -131,7 +153,9 @@ impl CellDirectory {
             self.poll_requests.send_replace(());
             let is_decided = |placements: &Placements| {
                 get_placement(placements).is_some()
-                    || placements.poll_times[bucket_cell] >= arrival_time
+                    || [0, bucket_cell]
+                        .iter()
+                        .all(|index| placements.poll_times[*index] >= arrival_time)
             };
             let _ = self.placements.subscribe().wait_for(is_decided).await;
             placement = get_placement(&self.placements.borrow());

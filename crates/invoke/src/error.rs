@@ -63,6 +63,13 @@ pub enum ApiError {
          credential replaces that caller's, run `clonesafe credentials set-caller` and retry"
     )]
     CallerConflict,
+    /// Has the status and the type of its conflict with a commit.
+    #[error(
+        "the request ID belongs to a message with {}, which is pending, a dead letter or cancelled; \
+         `clonesafe messages list` shows the first two, and a new key would commit in addition to them",
+        describe_difference(.0)
+    )]
+    MessageConflict(Box<ApiError>),
     #[error("{0}; retry later")]
     Refused(String),
     #[error("{0}; the outcome is unknown, so retry with the same Idempotency-Key")]
@@ -95,6 +102,7 @@ impl ApiError {
                 (StatusCode::CONFLICT, "ResourceConflictException")
             }
             Self::CallerConflict => (StatusCode::CONFLICT, "CallerConflictException"),
+            Self::MessageConflict(conflict) => conflict.get_status_and_type(),
             Self::ExpiredCursor(_) => (StatusCode::GONE, "ExpiredCursorException"),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "ResourceNotFoundException"),
             Self::UnknownOperation => (StatusCode::NOT_FOUND, "UnknownOperationException"),
@@ -110,6 +118,16 @@ impl ApiError {
             ),
             Self::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "GatewayTimeoutException"),
         }
+    }
+}
+
+fn describe_difference(conflict: &ApiError) -> &'static str {
+    match conflict {
+        ApiError::CallerConflict => "another caller",
+        ApiError::InvocationIdConflict => {
+            "the same Amz-Sdk-Invocation-Id, of this call or of another"
+        }
+        _ => "another payload",
     }
 }
 

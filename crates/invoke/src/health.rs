@@ -58,6 +58,10 @@ impl Health {
         }
     }
 
+    pub(crate) fn is_ledger_unreachable(&self) -> bool {
+        self.ledger.is_unreachable()
+    }
+
     pub(crate) fn is_database_reachable(&self) -> bool {
         (self.routing.get_snapshot_age()).is_some_and(|age| age <= DATABASE_TIMEOUT)
     }

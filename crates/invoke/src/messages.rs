@@ -1,5 +1,6 @@
 //! The invoke path as the relay of messages uses it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,10 @@ impl InvokePath {
             qualifier,
             payload,
         } = message;
+        if self.cell_directory.has_conflict(&key.function_name) {
+            let cause = "the function has conflicting placements";
+            return Err(ApiError::Unavailable(cause.to_owned()));
+        }
         let route = match find_destination(self, cell, get_target(&key, qualifier)).await? {
             Destination::Route(route) => route,
             Destination::ReplayOnly(error) => return Err(error),
@@ -39,6 +44,7 @@ impl InvokePath {
             (self.admission).read_payload(&key.function_name, payload.into(), MAX_MESSAGE_BYTES);
         let (payload, mut admission_permit) = admission.await?;
         admission_permit.start_invocation(route.get_max_concurrent_requests())?;
+        let has_sql_endpoint = route.has_sql_endpoint;
         let invocation = Invocation {
             key,
             is_request_id_new: false,
@@ -50,10 +56,15 @@ impl InvokePath {
             aws_trace_header: String::new(),
             route_mode: None,
             _admission_permit: admission_permit,
+            _cell_permit: None,
             deadline: Instant::now() + route.get_attempt_timeout(),
             route,
         };
-        Ok(cell.invoker.run_invocation(invocation).await)
+        let mut outcome = pin!(cell.invoker.run_invocation(invocation));
+        Ok(tokio::select! {
+            outcome = &mut outcome => outcome,
+            () = cell.wait_for_stall(), if has_sql_endpoint => outcome.await.excuse_timeout(),
+        })
     }
 }
 
@@ -105,13 +116,14 @@ impl Gateway for InvokePath {
         policy.unwrap_or(QueuePolicy {
             config: MessageConfig::DEFAULT,
             is_paused: false,
+            revoked_number: None,
         })
     }
 
     async fn find_cell_index(&self, key: &RequestKey) -> Result<usize, MessageError> {
         let name = &key.function_name;
         let placement = match self.find_placement(name).await? {
-            Some(placement) => placement,
+            Some(_) => return Ok(self.find_cell(name, &key.request_id).await?.index),
             // No message ever moves, and only a single cell suits a function that turns out to have `[sql]`.
             None => {
                 let database = self.get_catalog_cell().get_database()?;
@@ -133,7 +145,10 @@ impl Gateway for InvokePath {
             return Ok(Some(Placement::OneCell(0)));
         }
         // It waits for a placement that this gateway has yet to load.
-        self.find_cell(function_name, "").await?;
+        self.find_placed_cell(function_name, "").await?;
+        if self.cell_directory.has_conflict(function_name) {
+            return Ok(Some(Placement::AllCells));
+        }
         Ok(self.cell_directory.get_placement(function_name))
     }
 

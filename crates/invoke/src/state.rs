@@ -4,10 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, Keys};
+use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_transport::{NodeIdentity, ReplicaSet};
+use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::access::{CredentialDirectory, FailedLogins};
 use crate::admission::{Admission, MAX_REQUEST_COUNT};
+use crate::attempts::Outcome;
 use crate::cell::Cell;
 use crate::cell_directory::CellDirectory;
 use crate::error::ApiError;
@@ -79,8 +83,46 @@ impl InvokePath {
         &self.cells[0]
     }
 
-    /// Returns the only cell that can commit the request.
+    /// Returns the only cell that can commit the request, or that has committed it.
     pub async fn find_cell(
+        &self,
+        function_name: &str,
+        request_id: &str,
+    ) -> Result<&Arc<Cell>, ApiError> {
+        let cell = self.find_placed_cell(function_name, request_id).await?;
+        match self.cell_directory.has_conflict(function_name) {
+            true => self.find_committing_cell(function_name, request_id).await,
+            false => Ok(cell),
+        }
+    }
+
+    /// A function with conflicting placements only replays, from the first cell that has `request_id`.
+    async fn find_committing_cell(
+        &self,
+        function_name: &str,
+        request_id: &str,
+    ) -> Result<&Arc<Cell>, ApiError> {
+        let key = RequestKey {
+            function_name: function_name.to_owned(),
+            request_id: request_id.to_owned(),
+            ..RequestKey::default()
+        };
+        let deadline = Instant::now() + CELL_SEARCH_TIMEOUT;
+        let lookups =
+            (self.cells.iter()).map(|cell| cell.invoker.find_replay(key.clone(), deadline));
+        for (cell, outcome) in std::iter::zip(&self.cells, join_all(lookups).await) {
+            if outcome.is_some_and(|outcome| !matches!(outcome, Outcome::Unavailable(_))) {
+                return Ok(cell);
+            }
+        }
+        Err(ApiError::Unavailable(format!(
+            "the cells may disagree on the placement of function {function_name}, so it only replays \
+             committed requests; `clonesafe status` has the remedy"
+        )))
+    }
+
+    /// Applies the function's placement, even if that has a conflict.
+    pub(crate) async fn find_placed_cell(
         &self,
         function_name: &str,
         request_id: &str,

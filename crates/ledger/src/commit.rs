@@ -36,6 +36,12 @@ const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(200);
 type Pending = (usize, Arc<ValidCommit>);
 type Rejected = (usize, Arc<ValidCommit>, Outcome);
 
+/// The items of a call that are valid and hold their unique values, and the results of the others.
+pub(crate) struct PreparedItems {
+    pending: Vec<Pending>,
+    results: Vec<CommitResult>,
+}
+
 pub(crate) struct Commits {
     pub(crate) database: Database,
     pub(crate) keys: Keys,
@@ -48,23 +54,41 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub(crate) async fn commit_items(
-        self: &Arc<Self>,
+    /// It can wait for another cell.
+    pub(crate) async fn prepare_items(
+        &self,
         host_id: &str,
         items: Vec<CommitItem>,
-    ) -> Result<Vec<CommitResult>, Status> {
+    ) -> Result<PreparedItems, Status> {
         let mut results = vec![build_result(CommitStatus::Unspecified); items.len()];
-        let mut pending = Vec::with_capacity(items.len());
+        let (mut pending, mut rejected) = (Vec::with_capacity(items.len()), Vec::new());
         let keys = self.keys.get_ring();
         for (index, item) in items.into_iter().enumerate() {
             match validate_item(&keys, host_id, item) {
-                Ok(commit) => pending.push((index, Arc::new(commit))),
+                Ok(commit) => match commit.check_entry_depths() {
+                    Ok(()) => pending.push((index, Arc::new(commit))),
+                    Err(outcome) => rejected.push((index, Arc::new(commit), outcome)),
+                },
                 Err(result) => results[index] = result,
             }
+        }
+        if !rejected.is_empty() {
+            self.decide_results(rejected, &mut results).await?;
         }
         if (pending.iter()).any(|(_, commit)| self.reserver.may_need_reservation(commit)) {
             pending = self.reserve_values(pending, &mut results).await?;
         }
+        Ok(PreparedItems { pending, results })
+    }
+
+    pub(crate) async fn commit_items(
+        self: &Arc<Self>,
+        items: PreparedItems,
+    ) -> Result<Vec<CommitResult>, Status> {
+        let PreparedItems {
+            mut pending,
+            mut results,
+        } = items;
         if is_injected("acknowledge_before_commit") {
             for (index, _) in &pending {
                 results[*index] = build_result(CommitStatus::Committed);
@@ -200,12 +224,6 @@ pub(crate) fn decide_result(
     record: Record,
 ) -> Option<CommitResult> {
     let status = match (outcome, record) {
-        (Outcome::InvalidEntry(message), _) => {
-            return Some(CommitResult {
-                message,
-                ..build_result(CommitStatus::InvalidEntry)
-            });
-        }
         (
             _,
             Record::Stored {
@@ -219,24 +237,35 @@ pub(crate) fn decide_result(
         | (Outcome::Duplicate, Record::Absent) => {
             return None;
         }
+        (Outcome::InvalidEntry(message), Record::Absent) => {
+            return Some(CommitResult {
+                message,
+                ..build_result(CommitStatus::InvalidEntry)
+            });
+        }
         (Outcome::RepeatedValue(index), Record::Absent) => {
             return Some(CommitResult {
                 message: commit.unique_values.get(index)?.pointer.clone(),
                 ..build_result(CommitStatus::RepeatedValue)
             });
         }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Stored { response, .. }) => {
+        (
+            Outcome::Duplicate | Outcome::InvalidEntry(_) | Outcome::RepeatedValue(_),
+            Record::Stored { response, .. },
+        ) => {
             return Some(CommitResult {
                 stored_response: Some(response),
                 ..build_result(CommitStatus::Duplicate)
             });
         }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::Conflict) => {
-            CommitStatus::Conflict
-        }
-        (Outcome::Duplicate | Outcome::RepeatedValue(_), Record::CallerConflict) => {
-            CommitStatus::CallerConflict
-        }
+        (
+            Outcome::Duplicate | Outcome::InvalidEntry(_) | Outcome::RepeatedValue(_),
+            Record::Conflict,
+        ) => CommitStatus::Conflict,
+        (
+            Outcome::Duplicate | Outcome::InvalidEntry(_) | Outcome::RepeatedValue(_),
+            Record::CallerConflict,
+        ) => CommitStatus::CallerConflict,
         // It is not final: after an import, a restored cell accepts another copy.
         (Outcome::WrongCell, _) => CommitStatus::Unspecified,
         (Outcome::CredentialExpired, _) => CommitStatus::InvalidCredential,

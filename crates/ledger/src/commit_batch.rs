@@ -1,4 +1,4 @@
-//! One call of the `commit_requests_v3` procedure for each batch.
+//! One call of the `commit_requests_v4` procedure for each batch.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use tonic::Status;
 use crate::CALL_TIMEOUT;
 use crate::fence::{FENCE_ROUTINE, build_takeover_parameters};
 use crate::key_filter::KeyFilter;
-use crate::outbox::OUTBOX_ENTRY_INDEX;
+use crate::outbox::{OUTBOX_ENTRY_INDEX, build_outbox_parameters};
 use crate::unique_values::UniqueValue;
 use crate::validation::ValidCommit;
 
@@ -37,8 +37,8 @@ const MUTATIONS: [Mutation; 13] = [
     },
     Mutation {
         fault_name: "stage_rejected_messages",
-        original: "entry_index = -1 AND outcomes[entry_item] = 'committed'",
-        replacement: "entry_index = -1",
+        original: "outcomes[outbox_item] = 'committed'",
+        replacement: "true",
     },
     Mutation {
         fault_name: "lose_feed_batches",
@@ -170,7 +170,7 @@ pub(crate) async fn start_batcher(
     filter: Arc<KeyFilter>,
 ) -> Result<GroupBatcher<CommitRow, Outcome>, DatabaseError> {
     let procedure = database
-        .resolve_call_chain(&[("commit_requests_v3", &MUTATIONS), FENCE_ROUTINE])
+        .resolve_call_chain(&[("commit_requests_v4", &MUTATIONS), FENCE_ROUTINE])
         .await?;
     Ok(GroupBatcher::spawn(BATCH_LIMITS, move |rows| {
         commit_batch(
@@ -189,8 +189,10 @@ async fn commit_batch(
     rows: Vec<CommitRow>,
 ) -> Result<Vec<Outcome>, Status> {
     let takeovers = build_takeover_parameters(rows.iter().map(|row| &*row.commit));
-    let mut parameters = build_parameters(rows, &filter);
+    let outbox_parameters = build_outbox_parameters(rows.iter().map(|row| &*row.commit));
+    let mut parameters = build_request_parameters(rows, &filter, |_| &[]);
     parameters.extend(takeovers);
+    parameters.extend(outbox_parameters);
     // The submitters wait for the marker's sync, so that the next batch can start during it.
     let row = database
         .without_marker_sync()
@@ -209,8 +211,17 @@ async fn commit_batch(
         .collect()
 }
 
-/// `clonesafe_api.authorize_request_v2` takes the same parameters.
+/// Returns the fields of `clonesafe_api.commit_item`, which has no arrays for the outbox.
 pub(crate) fn build_parameters(rows: Vec<CommitRow>, filter: &KeyFilter) -> Parameters {
+    build_request_parameters(rows, filter, |commit| &commit.outbox_rows)
+}
+
+/// `get_embedded_rows` returns the rows of the outbox that follow an item's entries.
+fn build_request_parameters(
+    rows: Vec<CommitRow>,
+    filter: &KeyFilter,
+    get_embedded_rows: fn(&ValidCommit) -> &[String],
+) -> Parameters {
     let split_row = |row: CommitRow| {
         let fingerprints = (row.fingerprint, row.canonical_fingerprint);
         (row.commit, fingerprints, row.encrypted_response)
@@ -232,7 +243,7 @@ pub(crate) fn build_parameters(rows: Vec<CommitRow>, filter: &KeyFilter) -> Para
             entry_count += 1;
         }
         entry_counts.push(entry_count);
-        entry_texts.extend_from_slice(&commit.outbox_rows);
+        entry_texts.extend_from_slice(get_embedded_rows(commit));
         entry_items.resize(entry_texts.len(), item_number);
         entry_indexes.resize(entry_texts.len(), OUTBOX_ENTRY_INDEX);
         value_hashes.extend(commit.unique_values.iter().map(UniqueValue::get_key));

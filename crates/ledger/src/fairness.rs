@@ -35,28 +35,31 @@ pub(crate) async fn commit_in_share(
     let Some(largest) = items.iter().max_by_key(|item| item.count_content_bytes()) else {
         return Ok(Vec::new());
     };
-    let function_name = largest.key.as_ref().map_or("", |key| &key.function_name);
+    let function_name = largest.key.clone().unwrap_or_default().function_name;
     let is_large = largest.count_content_bytes() > MAX_SMALL_COMMIT_BYTES;
     let byte_count = items.iter().map(CommitItem::count_content_bytes).sum();
     let share_timeout = match largest.share_timeout_ms {
         0 => CALL_TIMEOUT,
         timeout_ms => Duration::from_millis(timeout_ms.into()),
     };
+    let share_deadline = Instant::now() + share_timeout;
+    // Before the share, which a reservation in a cell that is down would keep from other functions.
+    let items = commits.prepare_items(&host_id, items).await?;
     let permit = commits
         .shares
-        .acquire_bytes(function_name, byte_count, is_large);
-    let Ok(permit) = timeout(share_timeout, permit).await else {
+        .acquire_bytes(&function_name, byte_count, is_large);
+    let Ok(permit) = timeout_at(share_deadline, permit).await else {
         let message = format!("function {function_name} exceeds its share of commit bytes");
         return Err(Status::resource_exhausted(message));
     };
     if !is_large {
-        return commits.commit_items(&host_id, items).await;
+        return commits.commit_items(items).await;
     }
     // A statement outlives a cancelled call, and so must its permit.
     let (commits, (sender, results)) = (Arc::clone(commits), oneshot::channel());
     tokio::spawn(async move {
         let start_time = Instant::now();
-        let _ = sender.send(commits.commit_items(&host_id, items).await);
+        let _ = sender.send(commits.commit_items(items).await);
         release_permit(permit, &commits.database, byte_count, start_time).await;
     });
     (results.await).unwrap_or_else(|_| Err(Status::unavailable("the node is stopping")))

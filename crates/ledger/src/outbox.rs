@@ -1,5 +1,6 @@
 //! The rows that a commit appends to `clonesafe.outbox`.
 
+use clonesafe_database::{Parameters, parameters};
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::messages::{
     FUNCTION_CALLER_PREFIX, generate_message_id, is_within_staging_limits,
@@ -7,8 +8,22 @@ use clonesafe_protocol::messages::{
 use clonesafe_protocol::rpc::{StagedKind, StagedMessage};
 use serde_json::json;
 
-/// The commit procedure takes an element of `entry_texts` with this index for a row of the outbox.
+use crate::validation::ValidCommit;
+
+/// `commit_requests_v3` takes an element of `entry_texts` with this index for a row of the outbox.
 pub(crate) const OUTBOX_ENTRY_INDEX: i32 = -1;
+
+/// Returns `outbox_items` and `outbox_rows` of `commit_requests_v4`.
+pub(crate) fn build_outbox_parameters<'a>(
+    commits: impl Iterator<Item = &'a ValidCommit>,
+) -> Parameters {
+    let (mut outbox_items, mut outbox_rows) = (vec![], vec![]);
+    for (item_number, commit) in (1_i32..).zip(commits) {
+        outbox_rows.extend_from_slice(&commit.outbox_rows);
+        outbox_items.resize(outbox_rows.len(), item_number);
+    }
+    parameters![outbox_items, outbox_rows]
+}
 
 /// Returns a JSON object with the columns of each of the `messages` that `source_name` has staged.
 pub(crate) fn encode_outbox_rows(

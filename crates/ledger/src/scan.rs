@@ -8,6 +8,7 @@ use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::{
     CommittedEntry, CommittedRequest, ScanRequestsRequest, ScanRequestsResponse, StoredResponse,
 };
+use clonesafe_protocol::time::convert_to_unix_ms;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tonic::Status;
 
@@ -108,6 +109,7 @@ fn decode_request(keys: &KeyRing, row: &Row) -> Result<CommittedRequest, Status>
             body: body.into(),
             ..StoredResponse::default()
         }),
+        committed_at_unix_ms: convert_to_unix_ms(row.get("committed_at")),
         entry_count: row.get::<_, i32>("entry_count").cast_unsigned(),
         entries: entry_indexes
             .into_iter()

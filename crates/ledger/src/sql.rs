@@ -28,9 +28,9 @@ use crate::CALL_TIMEOUT;
 use crate::commit::{Commits, decide_result};
 use crate::commit_batch::{CommitRow, Outcome, build_parameters};
 use crate::fairness::commit_transaction_in_share;
-use crate::lookup::Record;
+use crate::lookup::{MissProof, Record};
 use crate::sql_drain::SqlDrain;
-use crate::validation::{build_result, validate_item};
+use crate::validation::{ValidCommit, build_result, validate_item};
 
 type Call = (SqlRequest, oneshot::Sender<SqlResponse>);
 
@@ -140,6 +140,7 @@ impl SqlService {
         }
         let function_name = &begin.function_name;
         let handler_timeout = Duration::from_millis(begin.handler_timeout_ms.into());
+        let primary = self.commits.database.watch_primary();
         let result = tokio::select! {
             result = self.pool.begin_transaction(function_name, deadline, handler_timeout),
                 if is_valid_function_name(function_name) => result,
@@ -147,7 +148,10 @@ impl SqlService {
         };
         let mut transaction = match result {
             Ok(transaction) => transaction,
-            Err(error) => return reply.send(report_failure(error)).ok(),
+            Err(error) => {
+                let response = self.confirm_response(report_failure(error), &begin, primary);
+                return reply.send(response.await).ok();
+            }
         };
         if !begin.ignores_statistics
             && let Err(error) = transaction.flush_statistics().await
@@ -193,9 +197,49 @@ impl SqlService {
                     )
                     .ok();
             }
+            let primary = transaction.watch_primary();
+            if response.failure.is_some() {
+                drop(transaction);
+                return reply
+                    .send(self.confirm_response(response, &begin, primary).await)
+                    .ok();
+            }
+            let response = tokio::select! {
+                biased;
+                response = self.confirm_response(response, &begin, primary) => response,
+                () = reply.closed() => return None,
+            };
             let has_failed = response.failure.is_some();
             reply.send(response).ok().filter(|()| !has_failed)?;
             (request, reply) = timeout_at(deadline, calls.recv()).await.ok()??;
+        }
+    }
+
+    /// Replaces a response that may come from a deposed primary, unless the end of its transaction
+    /// will show that. A transaction has no such end outside an invocation, or after a failure.
+    async fn confirm_response(
+        &self,
+        response: SqlResponse,
+        begin: &SqlBegin,
+        primary: PrimaryWatch,
+    ) -> SqlResponse {
+        let needs_confirmation = match &response.failure {
+            Some(failure) => failure.is_function_fault,
+            None => begin.request_id.is_empty(),
+        };
+        if !needs_confirmation {
+            return response;
+        }
+        // The empty key is never committed.
+        let keys = vec![RequestKey::default()];
+        let lookup = self
+            .commits
+            .lookups
+            .submit_keys(keys, true, MissProof::Confirmation);
+        match lookup.await {
+            Ok(_) if primary.has_changed() => report_failure(SqlError::PrimaryChanged),
+            Ok(_) => response,
+            Err(_) => report_failure(SqlError::UnconfirmedPrimary),
         }
     }
 
@@ -213,6 +257,10 @@ impl SqlService {
             Ok(commit) => Arc::new(commit),
             Err(result) => return report_result(result),
         };
+        if let Err(outcome) = commit.check_entry_depths() {
+            drop(transaction);
+            return self.resolve_outcome(&commit, outcome).await;
+        }
         let row = CommitRow::build_row(&keys, commit.clone());
         let (function_name, byte_count) = (&commit.key.function_name, row.count_bytes());
         let primary = transaction.watch_primary();
@@ -258,8 +306,12 @@ impl SqlService {
                     .await;
             }
         };
+        self.resolve_outcome(&commit, outcome).await
+    }
+
+    async fn resolve_outcome(&self, commit: &ValidCommit, outcome: Outcome) -> SqlResponse {
         let record = self.find_record(commit.key.clone()).await;
-        let result = record.and_then(|record| decide_result(&commit, outcome, record));
+        let result = record.and_then(|record| decide_result(commit, outcome, record));
         report_result(result.unwrap_or_else(|| build_result(CommitStatus::Unspecified)))
     }
 

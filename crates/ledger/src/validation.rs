@@ -12,12 +12,15 @@ use clonesafe_protocol::limits::{MAX_ENTRIES_BYTES, MAX_ENTRY_COUNT, MAX_RESPONS
 use clonesafe_protocol::messages::FUNCTION_CALLER_PREFIX;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, CommitStatus, RequestKey, StoredResponse};
 
+use crate::commit_batch::Outcome;
 use crate::fence::Takeover;
 use crate::outbox::encode_outbox_rows;
 use crate::unique_values::{UniqueValue, hash_unique_values};
 
 /// `jsonb` writes a number without its exponent, so the 8 bytes of `1e131071` are read back as 128 KiB.
 const MAX_EXPONENT_SUM: u64 = 64 * 1024 * 1024;
+/// PostgreSQL's own limit, about 14,000 levels by default, depends on the stack that its caller has used.
+const MAX_ENTRY_DEPTH: usize = 4096;
 
 /// A commit that is authentic and that cannot fail the statement of its batch.
 pub(crate) struct ValidCommit {
@@ -43,6 +46,19 @@ impl ValidCommit {
             && stored.generation == self.response.generation
             && stored.is_cold_start == self.response.is_cold_start
             && stored.body == self.response.body
+    }
+
+    /// A node of release 0.3.0 lacks this limit and can have committed a copy, so the rejection needs a lookup.
+    pub(crate) fn check_entry_depths(&self) -> Result<(), Outcome> {
+        let is_too_deep = |entry: &String| {
+            entry.len() > MAX_ENTRY_DEPTH && measure_depth(entry) > MAX_ENTRY_DEPTH
+        };
+        match self.entries.iter().position(is_too_deep) {
+            Some(index) => Err(Outcome::InvalidEntry(format!(
+                "ledger entry {index} has more than {MAX_ENTRY_DEPTH} levels of arrays and objects"
+            ))),
+            None => Ok(()),
+        }
     }
 }
 
@@ -179,28 +195,55 @@ fn check_content(
     }
 }
 
+/// Returns the bytes of `json` that are outside its strings, with their offsets.
+fn list_unquoted_bytes(json: &str) -> impl Iterator<Item = (usize, u8)> {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    json.bytes().enumerate().filter(move |(_, byte)| {
+        if std::mem::take(&mut is_escaped) {
+            return false;
+        }
+        is_escaped = *byte == b'\\';
+        is_in_string ^= *byte == b'"';
+        !is_in_string
+    })
+}
+
 /// Returns the sum of the magnitudes of the exponents in `json`.
 fn sum_exponents(json: &str) -> u64 {
-    let (mut sum, mut is_in_string, mut bytes) = (0, false, json.bytes().enumerate());
-    while let Some((index, byte)) = bytes.next() {
+    let parse_exponent = |(offset, _): (usize, u8)| {
+        let rest = json[offset + 1..].trim_start_matches(['+', '-']);
+        let length = rest.bytes().take_while(u8::is_ascii_digit).count();
+        // PostgreSQL refuses an exponent that does not fit.
+        u64::from(rest[..length].parse::<u32>().unwrap_or(0))
+    };
+    let markers = list_unquoted_bytes(json).filter(|(_, byte)| matches!(byte, b'e' | b'E'));
+    markers.map(parse_exponent).sum()
+}
+
+/// Returns the most arrays and objects that enclose one another in `json`.
+fn measure_depth(json: &str) -> usize {
+    let depths = list_unquoted_bytes(json).scan(0_usize, |depth, (_, byte)| {
         match byte {
-            b'"' => is_in_string = !is_in_string,
-            b'\\' => drop(bytes.next()),
-            b'e' | b'E' if !is_in_string => {
-                let rest = json[index + 1..].trim_start_matches(['+', '-']);
-                let length = rest.bytes().take_while(u8::is_ascii_digit).count();
-                // PostgreSQL refuses an exponent that does not fit.
-                sum += u64::from(rest[..length].parse::<u32>().unwrap_or(0));
-            }
+            b'[' | b'{' => *depth += 1,
+            b']' | b'}' => *depth = depth.saturating_sub(1),
             _ => {}
         }
-    }
-    sum
+        Some(*depth)
+    });
+    depths.max().unwrap_or(0)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn depth_counts_neither_siblings_nor_strings() {
+        assert_eq!(
+            measure_depth(r#"[{"a": "[[\"[[\\"}, [], [], {"b": [1]}]"#),
+            3
+        );
+    }
 
     #[test]
     fn entries_whose_numbers_expand_beyond_the_limit_are_refused() {

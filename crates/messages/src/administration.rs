@@ -8,6 +8,7 @@ use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_protocol::time::convert_to_unix_ms;
 use itertools::iproduct;
 
+use crate::cancellations::SUSPENDED_CALL_CONDITION;
 use crate::outbox::cancel_keys;
 use crate::store::CALL_TIMEOUT;
 use crate::{MessageError, Messages};
@@ -39,18 +40,17 @@ impl Messages {
             _ => format!(
                 "({sql}) UNION ALL (
                 SELECT request_id, now() + delay_s * interval '1 s', 0, NULL, NULL FROM clonesafe.outbox
-                WHERE function_name = $1 AND request_id > $2 AND kind = 'call'
-                    AND EXISTS (SELECT FROM clonesafe.suspended_queues WHERE function_name = $1)
+                WHERE {SUSPENDED_CALL_CONDITION}
                 ORDER BY request_id FETCH FIRST {MESSAGE_PAGE_SIZE} ROWS WITH TIES)"
             ),
         };
         let mut statuses = Vec::new();
         for store in self.open_all_stores().await? {
             let _permit = store.reader_permits.acquire().await;
-            let parameters = parameters![
-                function_name.to_owned(),
-                query.after.clone().unwrap_or_default()
-            ];
+            let after = query.after.clone().unwrap_or_default();
+            self.delete_cancelled_calls(store, function_name, &after)
+                .await?;
+            let parameters = parameters![function_name.to_owned(), after];
             let rows = store
                 .database
                 .with_barrier()
@@ -99,7 +99,8 @@ impl Messages {
         if request_id.is_some() && message_count == 0 {
             return Err(MessageError::NotFound(format!(
                 "function {function_name} has no dead letter with this request ID, apart from any with \
-                 the cause request_id_conflict, which cannot be redriven"
+                 the cause request_id_conflict, which cannot be redriven. After an earlier redrive, \
+                 `clonesafe messages list` or `clonesafe request` shows the message"
             )));
         }
         Ok(message_count)
@@ -107,6 +108,7 @@ impl Messages {
 
     /// Ends the suspension of a function's deliveries after a restore.
     pub async fn resume_messages(&self, function_name: &str) -> Result<(), MessageError> {
+        self.recover_messages(function_name).await?;
         for store in self.open_all_stores().await? {
             let parameters = parameters![function_name.to_owned()];
             let call = (store.database).call_procedure(

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use clonesafe_database::{Database, DatabaseError, Mutation, parameters};
+use clonesafe_database::{Database, DatabaseError, Mutation, Parameters, Row, parameters};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::RequestKey;
@@ -10,7 +10,8 @@ use itertools::izip;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::store::{CALL_TIMEOUT, Store, collect_column};
+use crate::receipts::{Source, build_source_parameters};
+use crate::store::{CALL_TIMEOUT, Store, build_key_parameters, collect_column};
 use crate::{Commit, Message, MessageError, Messages};
 
 /// A function with this many pending messages gets no further Event.
@@ -28,11 +29,26 @@ pub enum Admission {
     /// The message is durable, and may have committed already.
     Stored,
     /// An equal request is stored or committed.
-    Duplicate,
+    Duplicate(Owner),
     /// The request ID belongs to another payload.
-    OtherPayload,
+    OtherPayload(Owner),
     /// The request ID belongs to another caller.
-    OtherCaller,
+    OtherCaller(Owner),
+}
+
+/// What holds a request ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Owner {
+    Commit,
+    /// It is pending, a dead letter or cancelled.
+    Message,
+}
+
+/// What a staged call has in addition to an Event.
+#[derive(Clone, Default)]
+pub(crate) struct Staging {
+    pub source: Source,
+    pub dead_letter_cause: Option<&'static str>,
 }
 
 pub(crate) struct NewRow {
@@ -41,6 +57,7 @@ pub(crate) struct NewRow {
     delay_s: u32,
     /// It becomes a dead letter beside the owner of its request ID.
     is_conflict: bool,
+    staging: Staging,
     first_epoch: i64,
     fingerprints: [Vec<u8>; 2],
     encrypted_payload: Vec<u8>,
@@ -85,6 +102,16 @@ impl Messages {
         message: &Message,
         delay_s: u32,
     ) -> Result<Admission, MessageError> {
+        self.store_message(message, delay_s, &Staging::default())
+            .await
+    }
+
+    async fn store_message(
+        &self,
+        message: &Message,
+        delay_s: u32,
+        staging: &Staging,
+    ) -> Result<Admission, MessageError> {
         if is_injected("lose_messages") && fastrand::u8(..10) == 0 {
             return Ok(Admission::Stored);
         }
@@ -95,7 +122,7 @@ impl Messages {
         for _ in 0..2 {
             let first_epoch = store.load_recent_epoch().await?;
             if let Some(commit) = self.gateway.find_commit(cell_index, key.clone()).await? {
-                return Ok(classify_owner(key, commit));
+                return Ok(classify_owner(key, commit, Owner::Commit));
             }
             if is_injected("delay_enqueue") && delay_s > 0 {
                 tracing::info!("delaying an insert until its request ID is committed");
@@ -110,17 +137,39 @@ impl Messages {
             let row = NewRow {
                 delay_s,
                 first_epoch,
+                staging: staging.clone(),
                 ..NewRow::encrypt_message(&keys, message)
             };
             if let Some(stored) = store.insert_row(row).await? {
                 if delay_s == 0 {
                     self.wake_queue(cell_index, &key.function_name);
                 }
-                return Ok(classify_owner(key, stored.compare_key(&keys, key)?));
+                return Ok(classify_owner(
+                    key,
+                    stored.compare_key(&keys, key)?,
+                    Owner::Message,
+                ));
             }
         }
         let cause = "the request ID changed while the message was stored";
         Err(MessageError::Unavailable(cause.to_owned()))
+    }
+
+    /// Returns the result of [`Self::enqueue_message`] if the request ID is stored or committed in the cell,
+    /// and stores nothing.
+    pub async fn find_admission(
+        &self,
+        cell_index: usize,
+        key: &RequestKey,
+    ) -> Result<Option<Admission>, MessageError> {
+        let store = self.open_store(cell_index).await?;
+        // In this order, because a message's commit deletes its row.
+        let stored = store.lookups.submit_item(key.clone(), 0).await?;
+        if let Some(commit) = self.gateway.find_commit(cell_index, key.clone()).await? {
+            return Ok(Some(classify_owner(key, commit, Owner::Commit)));
+        }
+        let relation = stored.map(|stored| stored.compare_key(&store.keys.get_ring(), key));
+        Ok((relation.transpose()?).map(|relation| classify_owner(key, relation, Owner::Message)))
     }
 
     /// [`Self::enqueue_message`] for a sender that cannot get an error. A conflict becomes a dead letter.
@@ -128,10 +177,10 @@ impl Messages {
         &self,
         message: &Message,
         delay_s: u32,
-    ) -> Result<(), MessageError> {
-        if let Admission::OtherPayload | Admission::OtherCaller =
-            self.enqueue_message(message, delay_s).await?
-        {
+        staging: &Staging,
+    ) -> Result<Admission, MessageError> {
+        let admission = self.store_message(message, delay_s, staging).await?;
+        if let Admission::OtherPayload(_) | Admission::OtherCaller(_) = admission {
             let store = self
                 .open_store(self.gateway.find_cell_index(&message.key).await?)
                 .await?;
@@ -141,16 +190,16 @@ impl Messages {
             };
             store.insert_row(row).await?;
         }
-        Ok(())
+        Ok(admission)
     }
 }
 
-fn classify_owner(key: &RequestKey, owner: Commit) -> Admission {
-    match owner {
+fn classify_owner(key: &RequestKey, relation: Commit, owner: Owner) -> Admission {
+    match relation {
         Commit::Same { attempt_id } if attempt_id == key.attempt_id => Admission::Stored,
-        Commit::Same { .. } => Admission::Duplicate,
-        Commit::OtherPayload => Admission::OtherPayload,
-        Commit::OtherCaller => Admission::OtherCaller,
+        Commit::Same { .. } => Admission::Duplicate(owner),
+        Commit::OtherPayload => Admission::OtherPayload(owner),
+        Commit::OtherCaller => Admission::OtherCaller(owner),
     }
 }
 
@@ -168,6 +217,7 @@ impl NewRow {
             qualifier: message.qualifier,
             delay_s: 0,
             is_conflict: false,
+            staging: Staging::default(),
             first_epoch: i64::MAX,
         }
     }
@@ -198,7 +248,9 @@ pub(crate) async fn insert_rows(
     rows: Vec<NewRow>,
 ) -> Result<Vec<Option<StoredRow>>, DatabaseError> {
     let get_message_id = |row: &NewRow| row.key.attempt_id.cast_signed();
-    let parameters = parameters![
+    let source_parameters = build_source_parameters(&rows, |row| &row.staging.source);
+    let dead_letter_causes = collect_column(&rows, |row| row.staging.dead_letter_cause);
+    let mut parameters: Parameters = parameters![
         SystemTime::now(),
         rows.iter().map(|row| row.first_epoch).min(),
         collect_column(&rows, |row| row.key.function_name.clone()),
@@ -215,10 +267,32 @@ pub(crate) async fn insert_rows(
         collect_column(&rows, |row| row.fingerprints[0].clone()),
         collect_column(&rows, |row| row.fingerprints[1].clone()),
         Vec::from_iter(rows.into_iter().map(|row| row.encrypted_payload)),
+        dead_letter_causes,
     ];
+    parameters.extend(source_parameters);
     let output = database
         .call_procedure(&procedure, parameters, CALL_TIMEOUT)
         .await?;
+    Ok(decode_stored_rows(&output))
+}
+
+pub(crate) async fn look_up_rows(
+    database: Database,
+    keys: Vec<RequestKey>,
+) -> Result<Vec<Option<StoredRow>>, DatabaseError> {
+    let sql =
+        "SELECT array_agg(message_id) AS stored_message_ids, array_agg(caller) AS stored_callers,
+            array_agg(fingerprint) AS stored_fingerprints,
+            array_agg(canonical_fingerprint) AS stored_canonical_fingerprints
+        FROM unnest($1::text[], $2::text[]) AS key (name, id) LEFT JOIN LATERAL (
+            SELECT * FROM clonesafe.messages
+            WHERE function_name = name AND request_id = id AND conflict_id = 0 OFFSET 0
+        ) AS stored ON true";
+    let rows = database.query_rows(sql, build_key_parameters(&keys), CALL_TIMEOUT);
+    Ok(decode_stored_rows(&rows.await?[0]))
+}
+
+fn decode_stored_rows(output: &Row) -> Vec<Option<StoredRow>> {
     let columns = izip!(
         output.get::<_, Vec<Option<i64>>>("stored_message_ids"),
         output.get::<_, Vec<Option<String>>>("stored_callers"),
@@ -232,5 +306,5 @@ pub(crate) async fn insert_rows(
             fingerprints: [fingerprint?, canonical_fingerprint?],
         })
     });
-    Ok(stored_rows.collect())
+    stored_rows.collect()
 }

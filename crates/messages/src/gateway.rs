@@ -47,6 +47,8 @@ pub enum Delivery {
 pub struct QueuePolicy {
     pub config: MessageConfig,
     pub is_paused: bool,
+    /// The number of the current version if it is revoked. `config` is then not its own.
+    pub revoked_number: Option<u32>,
 }
 
 #[tonic::async_trait]

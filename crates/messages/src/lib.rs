@@ -4,6 +4,7 @@
 //! and that commit deletes it. No lease or clock decides whether it commits twice.
 
 mod administration;
+mod cancellations;
 mod enqueue;
 mod error;
 mod feed;
@@ -12,12 +13,15 @@ mod maintenance;
 mod metrics;
 mod outbox;
 mod queue;
+mod receipts;
+mod reconciliation;
 mod reencryption;
 mod relay;
 mod settlement;
+mod source_cells;
 mod store;
 
-pub use crate::enqueue::{Admission, MAX_PENDING_COUNT};
+pub use crate::enqueue::{Admission, MAX_PENDING_COUNT, Owner};
 pub use crate::error::MessageError;
 pub use crate::gateway::{Commit, Delivery, Gateway, Message, Messages, QueuePolicy};
 pub use crate::relay::Relay;

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::reencryption::Reencryption;
 use crate::relay::ErrorLog;
-use crate::store::{CALL_TIMEOUT, Store};
+use crate::store::{CALL_TIMEOUT, Store, collect_column};
 use crate::{MessageError, Messages};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +18,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const COUNT_INTERVAL_FACTOR: u32 = 50;
 const MAX_COUNT_INTERVAL: Duration = Duration::from_secs(60);
 const COUNT_TIMEOUT: Duration = Duration::from_secs(300);
+/// Far below the 30 days after which a deploy deletes an unused version.
+const QUALIFIER_INTERVAL: Duration = Duration::from_hours(1);
 const MAX_EXPIRY_COUNT: i32 = 5000;
 
 const COUNT_SQL: &str = "
@@ -66,10 +68,32 @@ impl Messages {
         (0..self.gateway.count_cells()).map(count_in_cell).sum()
     }
 
+    /// Tells the catalog which versions the messages in `store` name.
+    async fn report_qualifiers(&self, store: &Store) -> Result<(), MessageError> {
+        let sql = "SELECT DISTINCT function_name, qualifier FROM clonesafe.messages
+            WHERE qualifier IS NOT NULL AND state <> 'cancelled'";
+        let rows = store
+            .database
+            .query_rows(sql, parameters![], COUNT_TIMEOUT)
+            .await?;
+        if !rows.is_empty() {
+            let parameters = parameters![
+                collect_column(&rows, |row| row.get::<_, String>(0)),
+                collect_column(&rows, |row| row.get::<_, i32>(1)),
+            ];
+            let catalog = &self.open_store(0).await?.database;
+            catalog
+                .call_procedure("clonesafe.record_version_uses", parameters, CALL_TIMEOUT)
+                .await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn maintain_continuously(&self, cell_index: usize) -> Infallible {
         let relay = self.gateway.get_relay(cell_index);
         let mut log = ErrorLog::new("cannot maintain the messages and feeds");
         let (mut next_count_time, mut reencryption) = (Instant::now(), Reencryption::default());
+        let mut next_qualifier_time = Instant::now();
         loop {
             relay.maintenance_signal.notified().await;
             let round = async {
@@ -81,8 +105,18 @@ impl Messages {
                         Instant::now() + (duration * COUNT_INTERVAL_FACTOR).min(MAX_COUNT_INTERVAL);
                 }
                 let end_time = Instant::now() + INTERVAL;
-                while expire_rows(store).await? && Instant::now() < end_time {}
+                while expire_feed_batches(store).await? && Instant::now() < end_time {}
+                while self.expire_tombstones(cell_index, store).await? && Instant::now() < end_time
+                {
+                }
                 while reencryption.process_page(self, store).await? && Instant::now() < end_time {}
+                if cell_index > 0
+                    && Instant::now() >= next_qualifier_time
+                    && self.gateway.is_database_reachable(0)
+                {
+                    self.report_qualifiers(store).await?;
+                    next_qualifier_time = Instant::now() + QUALIFIER_INTERVAL;
+                }
                 Ok::<_, MessageError>(())
             };
             log.record_result(round.await);
@@ -114,8 +148,8 @@ async fn count_messages(store: &Store) -> Result<(Vec<QueueStatus>, Duration), D
 }
 
 /// Returns whether expired rows remain.
-async fn expire_rows(store: &Store) -> Result<bool, DatabaseError> {
-    let sql = "CALL clonesafe.expire_messages($1)";
+async fn expire_feed_batches(store: &Store) -> Result<bool, DatabaseError> {
+    let sql = "CALL clonesafe.expire_feed_batches($1)";
     let call = store
         .database
         .query_rows(sql, parameters![MAX_EXPIRY_COUNT], CALL_TIMEOUT);

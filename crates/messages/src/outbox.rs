@@ -1,7 +1,7 @@
 //! Applies what committed requests have staged, in the cell of each request ID.
 //!
 //! A row is deleted only after it has been applied. Applying it again changes nothing, and a call and its
-//! cancellation have the same result in either order.
+//! cancellation have the same result in either order. For another cell, see [`crate::receipts`].
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -16,9 +16,11 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use crate::enqueue::Staging;
+use crate::receipts::{ForwardedRow, Source, convert_cell_index};
 use crate::relay::ErrorLog;
 use crate::store::{CALL_TIMEOUT, MAX_READ_BYTES, Store, collect_column};
-use crate::{Message, MessageError, Messages};
+use crate::{Admission, Message, MessageError, Messages};
 
 pub(crate) const MAX_FORWARDED_BYTES: usize = 32 * 1024 * 1024;
 /// What a row counts toward [`MAX_FORWARDED_BYTES`] at least.
@@ -36,6 +38,9 @@ struct OutboxRow {
     is_cancellation: bool,
     delay_s: u32,
     encrypted_payload: Vec<u8>,
+    source: Source,
+    /// Its cell was restored within the retention period.
+    is_restored: bool,
 }
 
 impl Messages {
@@ -78,14 +83,44 @@ impl Messages {
             .ok()
     }
 
-    async fn forward_row(&self, source_index: usize, row: OutboxRow) -> Result<(), MessageError> {
-        let (source, key) = (self.open_store(source_index).await?, row.key);
-        let outbox_key = (row.outbox_id, key.attempt_id.cast_signed());
+    async fn forward_row(
+        &self,
+        source_index: usize,
+        mut row: OutboxRow,
+    ) -> Result<(), MessageError> {
+        let source = self.open_store(source_index).await?;
+        let outbox_key = (row.outbox_id, row.key.attempt_id.cast_signed());
+        let target_index = self.gateway.find_cell_index(&row.key).await?;
+        let target = self.open_store(target_index).await?;
+        if target_index == source_index {
+            self.apply_row(source_index, target, row).await?;
+            return source.outbox_deletions.submit_item(outbox_key, 0).await;
+        }
+        let reception = target
+            .receipt_searches
+            .submit_item(row.key.clone(), 0)
+            .await?;
+        if !reception.is_received {
+            row.source.cell_index = Some(convert_cell_index(source_index));
+            self.apply_row(source_index, target, row).await?;
+        }
+        let forwarded_row = ForwardedRow {
+            outbox_key,
+            target_index: convert_cell_index(target_index),
+            reception,
+        };
+        source.forwarded_rows.submit_item(forwarded_row, 0).await
+    }
+
+    async fn apply_row(
+        &self,
+        source_index: usize,
+        target: &Store,
+        row: OutboxRow,
+    ) -> Result<(), MessageError> {
+        let (source, key) = (self.open_store(source_index).await?, &row.key);
         if row.is_cancellation {
-            let target = self
-                .open_store(self.gateway.find_cell_index(&key).await?)
-                .await?;
-            target.cancellations.submit_item(key, 0).await?;
+            target.cancellations.submit_item(key.clone(), 0).await?;
         } else {
             let keys = source.keys.get_ring();
             let payload = match keys.decrypt_payload(
@@ -94,19 +129,41 @@ impl Messages {
                 &row.encrypted_payload,
             ) {
                 Err(KeyError::Corrupt) => {
+                    let outbox_key = (row.outbox_id, key.attempt_id.cast_signed());
                     return Ok(convert_to_dead_letter(&source.database, outbox_key).await?);
                 }
                 result => result?.into(),
             };
             let mut message = Message {
-                key,
+                key: key.clone(),
                 qualifier: None,
                 payload,
             };
             self.gateway.compute_digests(&mut message).await?;
-            self.enqueue_or_dead_letter(&message, row.delay_s).await?;
+            let is_repeated = row.is_restored
+                && self
+                    .is_repeated_call(source_index, key, &row.source)
+                    .await?;
+            let staging = Staging {
+                source: row.source.clone(),
+                dead_letter_cause: is_repeated.then_some("repeated_after_restore"),
+            };
+            // The transaction that has stored the message has also stored its receipt.
+            if self
+                .enqueue_or_dead_letter(&message, row.delay_s, &staging)
+                .await?
+                == Admission::Stored
+            {
+                return Ok(());
+            }
         }
-        source.outbox_deletions.submit_item(outbox_key, 0).await
+        if row.source.cell_index.is_some() {
+            target
+                .receipts
+                .submit_item((row.key, row.source), 0)
+                .await?;
+        }
+        Ok(())
     }
 }
 
@@ -132,20 +189,30 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
         output.get::<_, Vec<String>>("callers"),
         output.get::<_, Vec<i32>>("delays_s"),
         output.get::<_, Vec<Vec<u8>>>("encrypted_payloads"),
+        output.get::<_, Vec<Option<String>>>("source_request_ids"),
+        output.get::<_, Vec<Option<i32>>>("source_indexes"),
     );
     let rows = columns.map(
-        |(outbox_id, key, message_id, caller, delay_s, encrypted_payload)| OutboxRow {
-            outbox_id,
-            key: RequestKey {
-                function_name: key.0.to_owned(),
-                request_id: key.1.to_owned(),
-                attempt_id: message_id.cast_unsigned(),
-                caller,
-                ..RequestKey::default()
-            },
-            is_cancellation: cancelled_keys.contains(key),
-            delay_s: delay_s.cast_unsigned(),
-            encrypted_payload,
+        |(outbox_id, key, message_id, caller, delay_s, encrypted_payload, request_id, index)| {
+            OutboxRow {
+                outbox_id,
+                key: RequestKey {
+                    function_name: key.0.to_owned(),
+                    request_id: key.1.to_owned(),
+                    attempt_id: message_id.cast_unsigned(),
+                    caller,
+                    ..RequestKey::default()
+                },
+                is_cancellation: cancelled_keys.contains(key),
+                delay_s: delay_s.cast_unsigned(),
+                encrypted_payload,
+                source: Source {
+                    cell_index: None,
+                    request_id,
+                    index,
+                },
+                is_restored: output.get("is_restored"),
+            }
         },
     );
     Ok(rows.collect())

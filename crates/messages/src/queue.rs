@@ -104,13 +104,11 @@ impl Queue {
         let mut running = RunningDeliveries::default();
         let mut had_other_relay = false;
         loop {
-            let policy = gateway.get_policy(self.cell_index, &self.function_name);
-            // A gateway that is cut off lets its lease expire.
-            let claim = match gateway.is_cell_reachable(self.cell_index) {
-                true => self.claim_messages(policy, &running).await,
-                false => Ok(None),
+            let claim = async {
+                let policy = self.find_policy().await?;
+                Ok((self.claim_messages(policy, &running).await?, policy))
             };
-            let Some(claim) = log.record_result(claim) else {
+            let Some((claim, policy)) = log.record_result(claim.await) else {
                 sleep(ERROR_DELAY).await;
                 continue;
             };
@@ -149,12 +147,46 @@ impl Queue {
         }
     }
 
+    async fn find_policy(&self) -> Result<QueuePolicy, MessageError> {
+        let mut policy = (self.messages.gateway).get_policy(self.cell_index, &self.function_name);
+        if let Some(number) = policy.revoked_number {
+            let store = self.messages.open_store(self.cell_index).await?;
+            let keys = [(self.function_name.clone(), number)];
+            let stored = store.database.find_versions(&keys).await?.pop();
+            policy.config =
+                stored.map_or(policy.config, |stored| stored.version.get_message_config());
+        }
+        Ok(policy)
+    }
+
+    /// Returns whether a cell is down whose outbox can have a cancellation for this queue.
+    async fn has_unreachable_source(&self) -> Result<bool, MessageError> {
+        let search = (self.messages).find_other_source_cells(self.cell_index, &self.function_name);
+        let is_unreachable = |index| !self.messages.gateway.is_database_reachable(index);
+        Ok(search.await?.into_iter().any(is_unreachable))
+    }
+
+    async fn record_hold(&self) -> Result<(), MessageError> {
+        let store = self.messages.open_store(self.cell_index).await?;
+        let database = store.database.without_marker_sync();
+        let parameters = parameters![SystemTime::now(), self.function_name.clone()];
+        database
+            .call_procedure("clonesafe.record_queue_hold", parameters, CALL_TIMEOUT)
+            .await?;
+        Ok(())
+    }
+
     /// Returns `None` if another relay has the queue.
     async fn claim_messages(
         &self,
         policy: QueuePolicy,
         running: &RunningDeliveries,
     ) -> Result<Option<Vec<DueMessage>>, MessageError> {
+        // A gateway that is cut off keeps its lease only for its running deliveries.
+        let is_reachable = self.messages.gateway.is_cell_reachable(self.cell_index);
+        if !is_reachable && running.tasks.is_empty() {
+            return Ok(None);
+        }
         let store = self.messages.open_store(self.cell_index).await?;
         // A paused function's messages are read only once they have expired.
         let min_age_s = if policy.is_paused {
@@ -162,13 +194,18 @@ impl Queue {
         } else {
             0
         };
+        let max_count = match self.has_unreachable_source().await? {
+            true => self.record_hold().await.map(|()| 0)?,
+            false if is_reachable => running.count_free_capacity(policy.config),
+            false => 0,
+        };
         let parameters = parameters![
             SystemTime::now(),
             self.messages.gateway.get_relay(self.cell_index).id,
             self.function_name.clone(),
             running.message_ids.clone(),
             min_age_s.cast_signed(),
-            running.count_free_capacity(policy.config),
+            max_count,
             MAX_READ_BYTES,
         ];
         let database = store.database.without_marker_sync();
@@ -224,10 +261,24 @@ impl Queue {
 
     async fn deliver_and_settle(&self, message: DueMessage, config: MessageConfig) {
         let (key, progress) = (message.key.clone(), message.progress);
-        let result = match progress.is_expired(config) {
-            true => AttemptResult::Expired,
-            false => (self.attempt_delivery(message).await)
-                .unwrap_or(AttemptResult::Finished(Delivery::Unavailable)),
+        match (self.messages)
+            .apply_staged_cancellation(self.cell_index, &key)
+            .await
+        {
+            Ok(false) => {}
+            Ok(true) => return,
+            // The message stays due.
+            Err(_) => {
+                let _ = self.record_hold().await;
+                return sleep(ERROR_DELAY).await;
+            }
+        }
+        let is_expired = progress.is_expired(config);
+        let result = match self.attempt_delivery(message, is_expired).await {
+            Ok(result) => result,
+            // A settlement would make it due at once.
+            Err(_) if is_expired => return sleep(Duration::from_secs(1)).await,
+            Err(_) => AttemptResult::Finished(Delivery::Unavailable),
         };
         let settlement = Settlement::decide_settlement(key, progress, config, &result);
         record_attempt(&result, settlement.as_ref());
@@ -244,7 +295,11 @@ impl Queue {
         }
     }
 
-    async fn attempt_delivery(&self, due: DueMessage) -> Result<AttemptResult, MessageError> {
+    async fn attempt_delivery(
+        &self,
+        due: DueMessage,
+        is_expired: bool,
+    ) -> Result<AttemptResult, MessageError> {
         let (gateway, key) = (&self.messages.gateway, due.key);
         let keys = self
             .messages
@@ -264,8 +319,18 @@ impl Queue {
             payload,
         };
         gateway.compute_digests(&mut message).await?;
-        Ok(AttemptResult::Finished(
-            gateway.deliver_message(self.cell_index, message).await,
-        ))
+        let key = message.key.clone();
+        let failure = match is_expired {
+            true => AttemptResult::Expired,
+            false => match gateway.deliver_message(self.cell_index, message).await {
+                Delivery::TargetNotFound => AttemptResult::Finished(Delivery::TargetNotFound),
+                delivery => return Ok(AttemptResult::Finished(delivery)),
+            },
+        };
+        // A dead letter would invite a second payment if another invocation has committed the request ID.
+        let commit = gateway.find_commit(self.cell_index, key).await?;
+        Ok(commit.map_or(failure, |commit| {
+            AttemptResult::Finished(Delivery::Committed(commit))
+        }))
     }
 }

@@ -93,6 +93,7 @@ impl Messages {
             never = surveys => never,
             never = self.forward_continuously(cell_index) => never,
             never = self.maintain_continuously(cell_index) => never,
+            never = self.reconcile_continuously(cell_index) => never,
         }
     }
 

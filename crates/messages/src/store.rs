@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use clonesafe_database::{Database, DatabaseError, Keys};
+use clonesafe_database::{Database, DatabaseError, Keys, Parameters, parameters};
 use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use futures::TryFutureExt;
 use tokio::sync::Semaphore;
 
 use crate::MessageError;
+use crate::cancellations::search_cancellations;
 use crate::enqueue::{self, EpochCache, NewRow, StoredRow};
 use crate::outbox::{self, OutboxKey};
+use crate::receipts::{self, ForwardedRow, Reception, Source};
 use crate::settlement::{self, Settlement};
+use crate::source_cells::SourceCache;
 
 /// Shorter than the tolerance of `clonesafe.get_confirmed_time`, since a resent call keeps its time.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(7);
@@ -34,12 +37,22 @@ pub(crate) struct Store {
     pub database: Database,
     pub keys: Keys,
     pub epoch_cache: EpochCache,
+    pub source_cache: SourceCache,
     /// Bounds the statements of listings and feed reads.
     pub reader_permits: Semaphore,
     pub insertions: Batches<NewRow, Option<StoredRow>>,
+    pub lookups: Batches<RequestKey, Option<StoredRow>>,
     pub settlements: Batches<Settlement, ()>,
     pub cancellations: Batches<RequestKey, ()>,
+    /// For deliveries in other cells. They have a barrier, because a deposed primary lacks acknowledged rows.
+    pub source_searches: Batches<RequestKey, bool>,
+    /// For deliveries in this cell, whose commit fences a cancellation that the search has missed.
+    pub target_searches: Batches<RequestKey, bool>,
     pub outbox_deletions: Batches<OutboxKey, ()>,
+    pub forwarded_rows: Batches<ForwardedRow, ()>,
+    pub receipts: Batches<(RequestKey, Source), ()>,
+    pub receipt_searches: Batches<RequestKey, Reception>,
+    pub origin_searches: Batches<(RequestKey, Source), Vec<RequestKey>>,
 }
 
 impl Store {
@@ -50,13 +63,30 @@ impl Store {
         Ok(Self {
             keys: keys.clone(),
             epoch_cache: EpochCache::default(),
+            source_cache: SourceCache::default(),
             reader_permits: Semaphore::new(MAX_READER_COUNT),
             insertions: Batches::new(&database, move |database, rows| {
                 enqueue::insert_rows(database, procedure.clone(), rows)
             }),
+            lookups: Batches::new(&database.with_barrier(), enqueue::look_up_rows),
             settlements: Batches::new(&database, settlement::write_settlements),
             cancellations: Batches::new(&database, outbox::write_cancellations),
+            source_searches: Batches::new(
+                &database.with_barrier().without_marker_sync(),
+                search_cancellations,
+            ),
+            target_searches: Batches::new(&database, search_cancellations),
             outbox_deletions: Batches::new(&database, outbox::delete_rows),
+            forwarded_rows: Batches::new(&database, receipts::retain_rows),
+            receipts: Batches::new(&database, receipts::write_receipts),
+            receipt_searches: Batches::new(
+                &database.with_barrier().without_marker_sync(),
+                receipts::search_receipts,
+            ),
+            origin_searches: Batches::new(
+                &database.with_barrier().without_marker_sync(),
+                receipts::search_origins,
+            ),
             database,
         })
     }
@@ -96,4 +126,12 @@ pub(crate) fn collect_column<Item, Value>(
     get_value: impl Fn(&Item) -> Value,
 ) -> Vec<Value> {
     items.iter().map(get_value).collect()
+}
+
+/// Returns the function names and the request IDs of `keys`.
+pub(crate) fn build_key_parameters(keys: &[RequestKey]) -> Parameters {
+    parameters![
+        collect_column(keys, |key| key.function_name.clone()),
+        collect_column(keys, |key| key.request_id.clone()),
+    ]
 }

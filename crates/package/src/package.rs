@@ -128,6 +128,9 @@ fn assemble_root(bundle: &mut Bundle, manifest: &Manifest) -> Result<BuildConfig
     };
     environment.extend(launch.environment);
     let mut config = manifest.create_build_config(launch.command, &environment);
+    if matches!(manifest.runtime, Some(Runtime::Node)) {
+        node::preload_runtime(&mut config.environment);
+    }
     add_lambda_variables(
         &mut config.environment,
         manifest,

@@ -56,7 +56,7 @@ pub(crate) fn add_task_files(
         .map(|path| directory.join(path));
     let secret_paths = RefCell::new(BTreeSet::new());
     let record_if_secret = |path: &Path| {
-        is_secret(path) && {
+        (is_secret(path) || links_to_secret(path)) && {
             secret_paths.borrow_mut().insert(path.to_owned());
             true
         }
@@ -177,6 +177,25 @@ fn is_secret(path: &Path) -> bool {
         || name == ".npmrc"
         || name.starts_with(".env.")
         || name.ends_with(".env")
+}
+
+/// A link is bundled as its target. That can also be a file in a cluster's data directory.
+fn links_to_secret(path: &Path) -> bool {
+    let has_secret_ancestor = |target: PathBuf| {
+        let link_directory = path.parent().and_then(|parent| parent.canonicalize().ok());
+        let is_foreign = |ancestor: &&Path| {
+            (link_directory.as_ref()).is_none_or(|directory| !directory.starts_with(ancestor))
+        };
+        target.ancestors().take_while(is_foreign).any(is_secret)
+    };
+    let read_link = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    // A resolvable path has no cycle, and each link of its chain can be the secret's name.
+    path.is_symlink()
+        && path.canonicalize().is_ok_and(|target| {
+            has_secret_ancestor(target)
+                || std::iter::successors(Some(path.to_owned()), read_link)
+                    .any(|link| is_secret(&link))
+        })
 }
 
 fn is_private_file(path: &Path) -> bool {

@@ -34,8 +34,11 @@ pub(crate) fn fill_buffer(file: &File, buffer: &mut [u8], offset: usize) -> io::
 
 /// Returns the size in bytes of the file at `path`, or 0 if there is none.
 pub(crate) fn measure_file(path: &Path) -> io::Result<usize> {
-    let size = skip_missing(path.metadata())?.map_or(0, |metadata| metadata.len());
-    Ok(usize::try_from(size).expect("a 64-bit machine"))
+    Ok(convert_length(skip_missing(path.metadata())?.as_ref()))
+}
+
+pub(crate) fn convert_length(metadata: Option<&fs::Metadata>) -> usize {
+    usize::try_from(metadata.map_or(0, fs::Metadata::len)).expect("a 64-bit machine")
 }
 
 /// A missing `directory` counts as empty.

@@ -12,6 +12,7 @@ mod files;
 mod layout;
 mod manifest;
 mod map;
+mod map_contents;
 mod page;
 #[doc(hidden)]
 pub mod preload;
@@ -19,6 +20,7 @@ mod record;
 mod recovery;
 mod scan;
 mod segment;
+mod size;
 mod store;
 mod table;
 mod temporary_file;

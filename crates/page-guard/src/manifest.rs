@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use crate::error::Result;
 use crate::files::{WORD_BYTES, decode_words, fill_buffer, open_file};
@@ -122,6 +123,11 @@ impl Store {
             region: &Region::new(self.table.clone(), CONTROL_FILE),
         })
     }
+}
+
+/// Returns the start of the last checkpoint in the control file at `path`.
+pub(crate) fn read_redo_lsn(path: &Path) -> io::Result<u64> {
+    read_field(&File::open(path)?, REDO_LSN_RANGE)
 }
 
 /// Returns the highest word in `range`.

@@ -63,6 +63,12 @@ pub(crate) fn satisfies_entry(page: &Page, entry: u64) -> bool {
     is_acceptable(entry, versioning.compute_version(page))
 }
 
+/// Returns the version of `page` if `entry` is a lower LSN.
+pub(crate) fn find_newer_lsn(page: &Page, entry: u64) -> Option<u64> {
+    let has_lsn = get_lsn(entry) > MINIMUM_VERSION;
+    (has_lsn.then(|| Versioning::Lsn.compute_version(page))).filter(|version| *version > entry)
+}
+
 /// Returns 0 if `version` is a hash.
 pub(crate) fn get_lsn(version: u64) -> u64 {
     if is_hash(version) { 0 } else { version }

@@ -4,17 +4,25 @@
 //! lowered or removed before the write or the truncation.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use crate::error::{GuardError, Result, skip_missing};
-use crate::files::{WORD_BYTES, encode_words, fill_buffer, measure_file, open_file};
+use crate::files::{WORD_BYTES, decode_words, encode_words, fill_buffer, measure_file, open_file};
+use crate::manifest::read_redo_lsn;
+use crate::map_contents::MapContents;
 use crate::page::{
-    MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, get_lsn, has_valid_checksum, is_acceptable,
-    is_marked_as_new, satisfies_entry,
+    MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, find_newer_lsn, get_lsn, has_valid_checksum,
+    is_acceptable, is_marked_as_new, satisfies_entry,
 };
 use crate::table::Region;
+
+/// How often, and for how long, a read waits for the entry of a page that is being written.
+const MAX_WAIT_COUNT: u32 = 20;
+const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A file of a relation, of the commit log or of the multixacts. It need not exist.
 #[derive(Clone, Debug)]
@@ -27,6 +35,8 @@ pub struct Segment {
     /// written. No check of a page uses it. Its lock is the segment's, which excludes truncations, syncs,
     /// and writes that do more than raise an LSN.
     pub lsn_path: PathBuf,
+    /// The path of `pg_control`, unless this process is the server.
+    pub(crate) control_path: Option<PathBuf>,
     pub(crate) versioning: Versioning,
     pub(crate) region: Region,
     /// Whether the file's contents end with the server's run, so that it needs no map.
@@ -38,16 +48,6 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Fails if the file lacks a page that it was given.
-    pub fn check_size(&self) -> Result<()> {
-        if self.region.read_page_count()? <= self.count_pages()? {
-            return Ok(());
-        }
-        // The lock excludes a concurrent truncation.
-        let _lock = self.lock_existing_segment()?;
-        self.require_pages(self.region.read_page_count()?)
-    }
-
     pub fn count_pages(&self) -> io::Result<usize> {
         Ok(measure_file(&self.data_path)? / PAGE_BYTES)
     }
@@ -64,12 +64,13 @@ impl Segment {
         self.forget_file(|| fs::remove_file(&self.data_path))
     }
 
-    /// Forgets every page, and then calls `remove`.
+    /// Forgets the file and every page, and then calls `remove`.
     pub(crate) fn forget_file<T>(&self, remove: impl FnOnce() -> io::Result<T>) -> Result<T> {
-        self.truncate_file(0, || {
-            skip_missing(fs::remove_file(&self.lsn_path))?;
-            remove()
-        })
+        let _lock = self.lock_existing_segment()?;
+        self.lower_map(|map| *map = MapContents::default())?;
+        self.region.clear_all()?;
+        skip_missing(fs::remove_file(&self.lsn_path))?;
+        Ok(remove()?)
     }
 
     /// Reads `file` from `offset`, checks the complete pages, and returns the number of bytes.
@@ -80,6 +81,7 @@ impl Segment {
         offset: usize,
     ) -> Result<usize> {
         let indexes = offset.div_ceil(PAGE_BYTES)..(offset + buffer.len()) / PAGE_BYTES;
+        let mut wait_count = 0;
         loop {
             let entries = self.region.read_versions(indexes.clone())?;
             let byte_count = fill_buffer(file, buffer, offset)?;
@@ -88,9 +90,19 @@ impl Segment {
             }
             let bytes = buffer.get(indexes.start * PAGE_BYTES - offset..byte_count);
             let pages = bytes.unwrap_or_default().as_chunks().0.iter();
+            let has_newer_page = (pages.clone().zip(&entries))
+                .any(|(page, entry)| find_newer_lsn(page, *entry).is_some());
+            let discarded_lsn = if has_newer_page {
+                self.read_discarded_lsn()?
+            } else {
+                0
+            };
             let mismatch =
                 (indexes.clone().zip(pages.zip(&entries))).find(|(index, (page, entry))| {
-                    !satisfies_entry(page, **entry) && self.is_readable(page, *index)
+                    let is_discarded =
+                        find_newer_lsn(page, **entry).is_some_and(|lsn| lsn <= discarded_lsn);
+                    (is_discarded || !satisfies_entry(page, **entry))
+                        && self.is_readable(page, *index)
                 });
             match mismatch {
                 None => return Ok(byte_count),
@@ -98,6 +110,13 @@ impl Segment {
                 Some(_) if self.is_replaced(file)? => return Ok(byte_count),
                 // A base backup and the agent read without buffer locks.
                 Some(_) if self.region.read_versions(indexes.clone())? != entries => {}
+                // A write raises its entry afterwards, and takes no lock.
+                Some((_, (page, entry)))
+                    if satisfies_entry(page, *entry) && wait_count < MAX_WAIT_COUNT =>
+                {
+                    wait_count += 1;
+                    thread::sleep(WAIT_INTERVAL);
+                }
                 Some((index, _)) => {
                     return Err(self.describe_damage(format!(
                         "page {index} of {} is zeroed, or older than it was",
@@ -106,6 +125,16 @@ impl Segment {
                 }
             }
         }
+    }
+
+    /// Returns the LSN up to which a page that is newer than its entry is from before a rewind. A page that a
+    /// crashed server has written is newer too. Replay restores it without a read, and before a checkpoint passes it.
+    fn read_discarded_lsn(&self) -> Result<u64> {
+        let removed_lsn = self.read_map()?.removed_lsn;
+        Ok(match &self.control_path {
+            Some(path) if removed_lsn > 0 => removed_lsn.min(read_redo_lsn(path)?),
+            _ => removed_lsn,
+        })
     }
 
     /// Writes `bytes` to `file` at `offset`. A page that it covers only in part gets no version.
@@ -134,7 +163,11 @@ impl Segment {
         let entries = self.region.read_versions(indexes.clone())?;
         let last_conflict = (entries.iter().zip(&versions))
             .rposition(|(entry, version)| !is_acceptable(*entry, *version));
-        if self.is_hashed() || last_conflict.is_some() {
+        // Until the count is raised, such a page looks like one that a truncation has removed.
+        let appends_initialized_page = entries.last() == Some(&0)
+            && versions.iter().any(|version| *version != 0)
+            && indexes.end > self.region.read_page_count()?;
+        if self.is_hashed() || last_conflict.is_some() || appends_initialized_page {
             lsn_file.lock()?;
         }
         if let Some(position) = last_conflict {
@@ -196,7 +229,20 @@ impl Segment {
         truncate: impl FnOnce() -> io::Result<T>,
     ) -> Result<T> {
         let (lsn_file, page_count) = (self.lock_existing_segment()?, size / PAGE_BYTES);
-        self.lower_map(|entries| entries.truncate(page_count))?;
+        let is_shortened = page_count < self.region.read_page_count()? && !self.is_unlogged();
+        let mut lsn_bytes = Vec::new();
+        if let Some(mut lsn_file) = lsn_file.as_ref().filter(|_| is_shortened) {
+            lsn_file.read_to_end(&mut lsn_bytes)?;
+        }
+        self.lower_map(|map| {
+            let versions = map.versions.split_off(page_count.min(map.versions.len()));
+            if is_shortened {
+                let lsns = decode_words(&lsn_bytes).into_iter().skip(page_count);
+                let lsns = lsns.chain(versions.into_iter().map(get_lsn));
+                map.removed_lsn = lsns.fold(map.removed_lsn.max(MINIMUM_VERSION), u64::max);
+                map.has_unsynced_truncation = true;
+            }
+        })?;
         self.region.truncate_pages(page_count)?;
         if let Some(lsn_file) = &lsn_file {
             lsn_file.set_len((page_count * WORD_BYTES) as u64)?;
@@ -222,16 +268,6 @@ impl Segment {
         self.versioning == Versioning::Hash
     }
 
-    pub(crate) fn require_pages(&self, page_count: usize) -> Result<()> {
-        let size = measure_file(&self.data_path)?;
-        let expected_size = page_count.saturating_mul(PAGE_BYTES);
-        if size < expected_size {
-            let description = format!("{} has {size} bytes instead of {expected_size}", self.path);
-            return Err(self.describe_damage(description));
-        }
-        Ok(())
-    }
-
     pub(crate) fn open_lsn_file(&self) -> io::Result<File> {
         open_file(&self.lsn_path, true)
     }
@@ -241,8 +277,12 @@ impl Segment {
         lsn_file.map(|file| file.lock().map(|()| file)).transpose()
     }
 
+    /// Returns whether a guarded program has removed `file`, and its path has a later one.
     pub(crate) fn is_replaced(&self, file: &File) -> io::Result<bool> {
-        Ok(file.metadata()?.nlink() == 0 && self.data_path.try_exists()?)
+        let metadata = file.metadata()?;
+        Ok(metadata.nlink() == 0
+            && self.region.read_inode()? != Some(metadata.ino())
+            && self.data_path.try_exists()?)
     }
 
     pub(crate) fn describe_damage(&self, description: String) -> GuardError {

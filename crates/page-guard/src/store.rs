@@ -11,8 +11,8 @@ use std::{env, fs, io};
 use crate::error::Result;
 use crate::files::{list_names, open_file};
 use crate::layout::{
-    LSN_DIRECTORY, MAP_DIRECTORY, REPORT_DIRECTORY, classify_file, is_guarded_directory,
-    is_volatile_file,
+    CONTROL_FILE, LSN_DIRECTORY, MAP_DIRECTORY, REPORT_DIRECTORY, classify_file,
+    is_guarded_directory, is_volatile_file,
 };
 use crate::page::Versioning;
 use crate::segment::Segment;
@@ -34,6 +34,7 @@ pub struct Store {
     pub table: Option<Arc<File>>,
     has_checksums: bool,
     pub(crate) is_staged: bool,
+    pub(crate) is_server: bool,
 }
 
 impl Store {
@@ -44,6 +45,7 @@ impl Store {
             table: None,
             has_checksums,
             is_staged: false,
+            is_server: false,
         }
     }
 
@@ -62,7 +64,7 @@ impl Store {
         ]
     }
 
-    pub(crate) fn read_environment(is_staged: bool) -> Option<Self> {
+    pub(crate) fn read_environment(is_server: bool) -> Option<Self> {
         let table_path = env::var_os(TABLE_VARIABLE).filter(|path| !path.is_empty());
         let table = table_path.map(|path| File::options().read(true).write(true).open(path));
         Some(Self {
@@ -70,7 +72,8 @@ impl Store {
             data_directory: env::var_os(DATA_VARIABLE)?.into(),
             map_directory: env::var_os(MAP_VARIABLE)?.into(),
             has_checksums: env::var_os(CHECKSUM_VARIABLE)? == "true",
-            is_staged,
+            is_staged: !is_server,
+            is_server,
         })
     }
 
@@ -102,6 +105,7 @@ impl Store {
             data_path: self.data_directory.join(path),
             map_path: self.locate_own_file("", path),
             lsn_path: self.locate_own_file(LSN_DIRECTORY, path),
+            control_path: (!self.is_server).then(|| self.data_directory.join(CONTROL_FILE)),
             versioning,
             region: Region::new(self.table.clone(), path),
             is_volatile: is_volatile_file(path),
@@ -160,7 +164,7 @@ impl Store {
                     .map(|suffix| format!("{link}/{suffix}"));
                 if let Some(target) = path.and_then(|path| self.locate_segment(&path)) {
                     let versions = source.region.read_all_versions()?;
-                    source.region.truncate_pages(0)?;
+                    source.region.clear_all()?;
                     target.record_versions(&target.open_lsn_file()?, 0, &versions)?;
                 }
             }

@@ -19,7 +19,8 @@ const SLOT_BYTES: usize = 16;
 /// The offsets in a region, which starts with its path.
 const PAGE_COUNT_OFFSET: usize = 224;
 const GENERATION_OFFSET: usize = PAGE_COUNT_OFFSET + SLOT_BYTES;
-const VERSIONS_OFFSET: usize = GENERATION_OFFSET + SLOT_BYTES;
+const INODE_OFFSET: usize = GENERATION_OFFSET + SLOT_BYTES;
+const VERSIONS_OFFSET: usize = INODE_OFFSET + SLOT_BYTES;
 const MAX_READ_ATTEMPTS: usize = 3;
 const SEEK_DATA: c_int = 3;
 const ENXIO: i32 = 6;
@@ -74,23 +75,27 @@ impl Region {
         self.write_slots(PAGE_COUNT_OFFSET, &[page_count as u64])
     }
 
-    /// Forgets the pages from `page_count` on. If that is 0, it frees the whole region.
+    /// Forgets the pages from `page_count` on.
     pub(crate) fn truncate_pages(&self, page_count: usize) -> io::Result<()> {
-        let Some(table) = &self.table else {
-            return Ok(());
-        };
         if self.read_page_count()? > page_count {
             self.write_slots(PAGE_COUNT_OFFSET, &[page_count as u64])?;
         }
-        let offset = match page_count {
-            0 => 0,
-            _ => VERSIONS_OFFSET + page_count * SLOT_BYTES,
-        };
-        let (start, length) = (
-            self.locate_offset(offset),
-            REGION_BYTES - offset % REGION_BYTES,
-        );
-        punch_hole(table, start, length)
+        self.clear_from(VERSIONS_OFFSET + page_count * SLOT_BYTES)
+    }
+
+    /// Forgets the file, and frees the whole region.
+    pub(crate) fn clear_all(&self) -> io::Result<()> {
+        self.clear_from(0)
+    }
+
+    /// Returns the file's inode number if it must exist, and have no initialized page beyond the page count.
+    pub(crate) fn read_inode(&self) -> io::Result<Option<u64>> {
+        Ok(Some(self.read_slots(INODE_OFFSET, 1)?[0]).filter(|inode| *inode != 0))
+    }
+
+    pub(crate) fn write_inode(&self, inode: u64) -> io::Result<()> {
+        self.write_bytes(0, self.path.as_bytes())?;
+        self.write_slots(INODE_OFFSET, &[inode])
     }
 
     /// Returns the lowest generation that the path's record on disk may have.
@@ -101,6 +106,14 @@ impl Region {
     pub(crate) fn write_generation(&self, generation: u64) -> io::Result<()> {
         self.write_bytes(0, self.path.as_bytes())?;
         self.write_slots(GENERATION_OFFSET, &[generation])
+    }
+
+    fn clear_from(&self, offset: usize) -> io::Result<()> {
+        let (start, length) = (
+            self.locate_offset(offset),
+            REGION_BYTES - offset % REGION_BYTES,
+        );
+        (self.table.as_ref()).map_or(Ok(()), |table| punch_hole(table, start, length))
     }
 
     fn read_slots(&self, offset: usize, slot_count: usize) -> io::Result<Vec<u64>> {

@@ -42,6 +42,7 @@ impl Fixture {
             segment,
             _directory: directory,
         };
+        fixture.segment.record_presence().unwrap();
         (lsns.iter().enumerate()).for_each(|(index, lsn)| fixture.write_page(index, *lsn));
         fixture.sync_file();
         fixture.write_control_file(8);
@@ -76,6 +77,14 @@ impl Fixture {
     fn damage_page(&self, index: usize, lsn: u64) {
         let offset = (index * PAGE_BYTES) as u64;
         self.file.write_all_at(&build_page(lsn), offset).unwrap();
+    }
+
+    fn truncate_file(&self, page_count: usize) {
+        let size = page_count * PAGE_BYTES;
+        (self
+            .segment
+            .truncate_file(size, || self.file.set_len(size as u64)))
+        .unwrap();
     }
 
     fn sync_file(&self) {
@@ -191,6 +200,100 @@ fn page_that_is_lost_with_any_subset_of_its_evidence_is_damage() {
             }
         }
     }
+}
+
+#[test]
+fn page_that_returns_after_a_synced_truncation_is_damage_before_and_after_a_restart() {
+    for path in [TABLE_PATH, "base/5/16384_vm"] {
+        for page_count in [0, 1] {
+            let mut fixture = Fixture::new(path, &[8, 16]);
+            let old_contents = fs::read(&fixture.segment.data_path).unwrap();
+            fixture.truncate_file(page_count);
+            fixture.sync_file();
+            fixture.write_control_file(24);
+            fixture.restart_server(24, false).unwrap();
+            fs::write(&fixture.segment.data_path, old_contents).unwrap();
+            let expected_text = "has returned after a truncation";
+            assert_damage(fixture.segment.check_size(), expected_text);
+            for _ in 0..2 {
+                assert_damage(fixture.restart_server(24, false), expected_text);
+            }
+        }
+    }
+}
+
+#[test]
+fn unsynced_truncation_and_later_pages_are_no_damage() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8, 16]);
+    fixture.write_control_file(24);
+    fixture.truncate_file(1);
+    // A power loss undoes the truncation, and replay repeats it.
+    fixture.damage_page(1, 16);
+    for _ in 0..2 {
+        fixture.restart_server(24, false).unwrap();
+    }
+    fixture.truncate_file(1);
+    fixture.sync_file();
+    // No checkpoint syncs the page of an index build.
+    fixture.write_page(1, 32);
+    fixture.segment.check_size().unwrap();
+    fixture.write_control_file(40);
+    fixture.restart_server(40, false).unwrap();
+}
+
+#[test]
+fn lost_empty_file_stops_a_server_and_is_created_again_unless_it_was_removed() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[]);
+    let path = fixture.segment.data_path.clone();
+    for _ in 0..2 {
+        fs::remove_file(&path).unwrap();
+        assert_damage(fixture.store.check_sizes(""), "no longer exists");
+        fixture.restart_server(8, false).unwrap();
+        assert!(path.exists());
+    }
+    fixture.segment.remove_file().unwrap();
+    // The checkpointer can still have the file open.
+    fixture.sync_file();
+    fixture.store.check_sizes("").unwrap();
+    fixture.restart_server(8, false).unwrap();
+    assert!(!path.exists());
+}
+
+#[test]
+fn file_that_is_replaced_by_a_rename_stays_checked() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8]);
+    let path = fixture.segment.data_path.clone();
+    fs::write(path.with_extension("copy"), build_page(8)).unwrap();
+    fs::rename(path.with_extension("copy"), path).unwrap();
+    assert_damage(fixture.segment.check_size(), "was replaced by");
+    // A process that has the file open writes a page, which the checkpoint then does not find at its path.
+    fixture.write_page(0, 16);
+    fixture.sync_file();
+    fixture.write_control_file(24);
+    fixture.damage_page(0, 8);
+    let result = (fixture.segment).read_pages(&fixture.file, &mut [0; PAGE_BYTES], 0);
+    assert_damage(result, "page 0 of");
+    assert_damage(fixture.restart_server(24, true), "page 0 of");
+}
+
+#[test]
+fn page_from_before_a_rewind_is_damage_although_its_lsn_is_higher() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[32]);
+    fixture.segment.is_staged = true;
+    fixture.write_page(0, 16);
+    fixture.segment.complete_staged_map().unwrap();
+    fixture.write_control_file(24);
+    fixture.damage_page(0, 32);
+    // Until a checkpoint passes that LSN, only a read by the server shows that replay has not restored the page.
+    fixture.restart_server(24, true).unwrap();
+    fixture.store.is_server = true;
+    fixture.segment = fixture.store.locate_segment(TABLE_PATH).unwrap();
+    assert_damage(fixture.read_all_pages(), "page 0 of");
+    fixture.store.is_server = false;
+    fixture.write_control_file(40);
+    assert_damage(fixture.restart_server(40, true), "page 0 of");
+    fixture.damage_page(0, 48);
+    fixture.restart_server(40, true).unwrap();
 }
 
 #[test]

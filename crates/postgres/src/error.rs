@@ -38,6 +38,20 @@ pub enum PostgresError {
     )]
     DamagedCopy { marker_path: PathBuf, cause: String },
     #[error(
+        "the copy was written over other data, whose files remain ({cause}), so queries could return deleted \
+         rows; copy it into an empty directory, or create {marker_path} to accept that"
+    )]
+    MixedCopy { marker_path: PathBuf, cause: String },
+    #[error(
+        "{path} leads to {target}, where a trial could overwrite its original's files; put a copy of that \
+         directory beside the trial's `data`, inside {root}, and change the link, or its line in tablespace_map"
+    )]
+    SharedDirectory {
+        path: PathBuf,
+        target: PathBuf,
+        root: PathBuf,
+    },
+    #[error(
         "the base backup lacks {0}, without which a recovery corrupts it; copy the backup again"
     )]
     MissingLabel(PathBuf),

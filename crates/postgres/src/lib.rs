@@ -29,6 +29,7 @@ pub use member::{
 };
 pub use readiness::identify_server;
 pub use restore::RestoreServer;
+pub use restore::links::check_trial_links;
 pub use restore::origin::{accept_moved_data, check_data_origin};
 pub use server::PrivateServer;
 pub use settings::ServerSize;

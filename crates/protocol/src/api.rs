@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rpc::{BuildConfig, FunctionConfig};
 
+/// The media type of a response that streams one JSON document on each line.
+pub const JSON_LINES: &str = "application/x-ndjson";
+
 /// The request header with the milliseconds since the start of the client's command.
 pub const COMMAND_AGE_HEADER: &str = "clonesafe-command-age-ms";
 

@@ -9,9 +9,17 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
+use serde_json::{Map, Value, json};
+
+use crate::limits::MAX_RESPONSE_BYTES;
 
 /// Bounds the memory of the parsed headers, and keeps their count below the limit of [`HeaderMap`].
 const MAX_HEADER_BYTES: usize = 64 * 1024;
+
+/// A decline commits by default, so that its retry cannot become a charge.
+pub const DECLINE_STATUS: u32 = 402;
+/// Ends the JSON prelude of a streamed response.
+const PRELUDE_DELIMITER: [u8; 8] = [0; 8];
 
 /// No message quotes the response.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +32,8 @@ pub enum InvalidResponse {
     Header,
     #[error("the response's headers and cookies exceed {MAX_HEADER_BYTES} bytes")]
     HeadersTooLarge,
+    #[error("the streamed response exceeds {MAX_RESPONSE_BYTES} bytes with its body in Base64")]
+    StreamTooLarge,
 }
 
 #[derive(Debug)]
@@ -129,6 +139,38 @@ impl Members<'_> {
     }
 }
 
+/// After 307 or 308 the client repeats its request with the same key and another path.
+pub fn can_discard_status(status: u32) -> bool {
+    matches!(status, 307 | 308 | 400..600)
+}
+
+/// Returns the JSON for [`HttpResponse::parse_json`], or `None` if `response` has no prelude.
+pub fn convert_streamed_response(response: &[u8]) -> Result<Option<Bytes>, InvalidResponse> {
+    let mut windows = (response.windows(PRELUDE_DELIMITER.len())).take(MAX_HEADER_BYTES);
+    let Some(length) = windows.position(|window| window == PRELUDE_DELIMITER) else {
+        return Ok(None);
+    };
+    let members: Members =
+        serde_json::from_slice(&response[..length]).or(Err(InvalidResponse::Syntax))?;
+    let headers: Map<String, Value> = parse_member(members.headers, "headers", "an object")?;
+    let (multiple_values, single_values): (Map<_, _>, Map<_, _>) =
+        headers.into_iter().partition(|(_, value)| value.is_array());
+    let status: Option<Value> = parse_member(members.status_code, "statusCode", "a number")?;
+    let cookies: Vec<String> = parse_member(members.cookies, "cookies", "an array of strings")?;
+    let json = json!({
+        "statusCode": status.unwrap_or(200.into()),
+        "headers": single_values,
+        "multiValueHeaders": multiple_values,
+        "cookies": cookies,
+        "body": BASE64_STANDARD.encode(&response[length + PRELUDE_DELIMITER.len()..]),
+        "isBase64Encoded": true,
+    });
+    Some(json.to_string())
+        .filter(|text| text.len() <= MAX_RESPONSE_BYTES)
+        .map(|text| Some(text.into()))
+        .ok_or(InvalidResponse::StreamTooLarge)
+}
+
 /// Adapters write `500`, `500.0`, `"500"` or `"500 Internal Server Error"`.
 pub fn parse_status(json: &[u8]) -> Option<u32> {
     let text = str::from_utf8(json).ok()?.trim_matches('"');
@@ -144,13 +186,13 @@ fn parse_member<T: DeserializeOwned + Default>(
         .or(Err(InvalidResponse::Member(name, expected)))
 }
 
-/// A number or a boolean counts as its text.
+/// A number or a boolean counts as its text. Text is sent as UTF-8.
 fn parse_header_value(json: &RawValue) -> Result<HeaderValue, InvalidResponse> {
     let text = match json.get() {
         text if text.starts_with(['"', '[', '{', 'n']) => serde_json::from_str(text).ok(),
         text => Some(text.to_owned()),
     };
-    text.and_then(|text: String| text.try_into().ok())
+    text.and_then(|text: String| HeaderValue::from_bytes(text.as_bytes()).ok())
         .ok_or(InvalidResponse::Header)
 }
 
@@ -172,6 +214,31 @@ mod tests {
             (response.status.as_u16(), &*response.body),
             (201, &[0, 255][..])
         );
+    }
+
+    #[test]
+    fn header_value_is_utf8() {
+        let json = r#"{"statusCode": 200, "headers": {"a": "Müller"}}"#;
+        let response = HttpResponse::parse_json(json.as_bytes()).unwrap();
+        assert_eq!(response.headers["a"].as_bytes(), "Müller".as_bytes());
+    }
+
+    #[test]
+    fn streamed_response_keeps_its_headers_and_binary_body() {
+        let prelude = br#"{"headers": {"a": "1", "b": ["2", "3"]}, "cookies": ["x=1"]}"#;
+        let convert_body = |body: &[u8]| {
+            convert_streamed_response(&[prelude, &PRELUDE_DELIMITER[..], body].concat())
+        };
+        let response =
+            HttpResponse::parse_json(&convert_body(&[0, 255]).unwrap().unwrap()).unwrap();
+        assert_eq!(response.status, 200);
+        assert_eq!(
+            (response.headers.len(), &*response.body),
+            (4, &[0, 255][..])
+        );
+        let result = convert_body(&vec![0; MAX_RESPONSE_BYTES / 4 * 3]);
+        assert_eq!(result, Err(InvalidResponse::StreamTooLarge));
+        assert_eq!(convert_streamed_response(prelude), Ok(None));
     }
 
     #[test]

@@ -208,7 +208,7 @@ pub struct MessageStatus {
     pub failure_count: u32,
     /// The error type of the last attempt.
     pub last_error: Option<String>,
-    /// `retries_exhausted`, `max_age_exceeded`, `target_not_found`, `request_id_conflict` or `corrupt_payload`.
+    /// `retries_exhausted`, `max_age_exceeded`, `target_not_found`, `request_id_conflict`, `repeated_after_restore` or `corrupt_payload`.
     pub dead_letter_cause: Option<String>,
 }
 
@@ -232,6 +232,13 @@ pub struct Redrive {
 #[serde(deny_unknown_fields)]
 pub struct CancellationRequest {
     pub request_id: String,
+}
+
+/// The response to a change that has no other result. A proxy can send an empty response too.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeConfirmation {
+    /// Always true.
+    pub is_applied: bool,
 }
 
 /// The stored messages of one function, as counted some seconds ago.

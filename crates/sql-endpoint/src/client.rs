@@ -20,6 +20,7 @@ use tonic::transport::Channel;
 
 use crate::image_sessions::{ImageSessions, SavedSession};
 use crate::transaction::descriptions::Descriptions;
+use crate::transaction::session_code::SessionCodeScans;
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// One in this many pings names the host's functions.
@@ -66,6 +67,7 @@ pub struct SqlClient {
     started: OnceLock<(Arc<Links>, JoinSet<()>)>,
     last_transaction_id: AtomicU64,
     pub(crate) descriptions: Descriptions,
+    pub(crate) session_code_scans: SessionCodeScans,
 }
 
 /// A transaction lives on one ledger node.
@@ -82,6 +84,7 @@ impl SqlClient {
             started: OnceLock::new(),
             last_transaction_id: AtomicU64::new(0),
             descriptions: Descriptions::default(),
+            session_code_scans: SessionCodeScans::default(),
         })
     }
 

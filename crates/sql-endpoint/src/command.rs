@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use crate::cancellation::{CancelTarget, SIGNAL_FUNCTIONS, SIGNAL_MESSAGE};
 use crate::held_cursor::HeldCursor;
 use crate::lexer::{Lexer, Token, convert_token, split_statements};
 use crate::set_config::{Call, Calls, find_calls};
@@ -50,6 +51,8 @@ pub(crate) enum Command {
     DeclareHeld(HeldCursor),
     /// `SELECT pg_advisory_unlock_all()`, with which pools reset a connection.
     UnlockAll,
+    /// `SELECT pg_cancel_backend(pid)`.
+    Cancel(CancelTarget),
     Empty,
     Begin {
         tag: &'static str,
@@ -101,7 +104,7 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
     let first_words: Vec<_> = tokens
         .clone()
         .take(MAX_TOKEN_COUNT)
-        .map(convert_token)
+        .map(convert_word)
         .collect();
     let words: Vec<_> = first_words.iter().map(String::as_str).collect();
     let has_keyword = |keyword| tokens.clone().any(|token| token.is_keyword(keyword));
@@ -110,6 +113,10 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             .iter()
             .any(|name| token.is_keyword(name))
     };
+    let is_signal_function = |token: Token| SIGNAL_FUNCTIONS.iter().any(|name| token.is_name(name));
+    if let Some(target) = CancelTarget::parse(&words) {
+        return Command::Cancel(target);
+    }
     match words[..] {
         ["start", "transaction", ref modes @ ..] => parse_begin("START TRANSACTION", modes),
         ["begin", ref rest @ ..] => parse_begin("BEGIN", skip_noise_word(rest)),
@@ -122,15 +129,15 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             verb @ ("commit" | "end" | "rollback" | "abort"),
             ref rest @ ..,
         ] => parse_block_end(matches!(verb, "commit" | "end"), skip_noise_word(rest)),
-        ["savepoint", name] => Command::Savepoint(name.to_owned()),
-        ["release", "savepoint", name] | ["release", name] => Command::Release(name.to_owned()),
+        ["savepoint", name] => Command::Savepoint(unquote_name(name)),
+        ["release", "savepoint", name] | ["release", name] => Command::Release(unquote_name(name)),
         ["set", ref rest @ ..] => parse_set(rest),
         ["reset", "all"] => Command::Reset(None),
         ["reset", ref rest @ ..] if !rest.is_empty() => {
             Command::Reset(Some(parse_setting_name(rest)))
         }
         ["deallocate", "prepare", name] | ["deallocate", name] => {
-            Command::Deallocate((name != "all").then(|| name.to_owned()))
+            Command::Deallocate((name != "all").then(|| unquote_name(name)))
         }
         ["discard", "all"] => Command::DiscardAll,
         ["close", "all"] => Command::CloseAll,
@@ -146,6 +153,7 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
         ["copy", ..] if has_keyword("stdin") => Command::Unsupported(
             "COPY FROM STDIN is not supported; use INSERT with unnest() of arrays",
         ),
+        _ if tokens.clone().any(is_signal_function) => Command::Refused(SIGNAL_MESSAGE),
         _ if tokens.clone().any(is_session_lock) => Command::Unsupported(
             "session-level advisory locks are not supported; use pg_advisory_xact_lock, which lasts until the invocation ends",
         ),
@@ -156,6 +164,18 @@ pub(crate) fn parse_command(text: &[u8]) -> Command {
             command => command,
         },
     }
+}
+
+/// A quoted identifier keeps its opening quote, so that it equals no keyword.
+fn convert_word(token: Token) -> String {
+    match token {
+        Token::QuotedIdentifier(_) => format!("\"{}", convert_token(token)),
+        _ => convert_token(token),
+    }
+}
+
+fn unquote_name(word: &str) -> String {
+    word.strip_prefix('"').unwrap_or(word).to_owned()
 }
 
 fn parse_other_statement(text: &[u8], first_word: &str) -> Command {
@@ -237,7 +257,7 @@ fn parse_block_end(is_commit: bool, words: &[&str]) -> Command {
         [] | ["and", "no", "chain"] => false,
         ["and", "chain"] => true,
         ["to", "savepoint", name] | ["to", name] if !is_commit => {
-            return Command::RollbackTo(name.to_owned());
+            return Command::RollbackTo(unquote_name(name));
         }
         _ => return UNRECOGNIZED,
     };
@@ -271,11 +291,15 @@ fn parse_set(words: &[&str]) -> Command {
                 _ => Command::Unsupported(ISOLATION_MESSAGE),
             }
         }
-        ["role" | "authorization", ..] | ["session", "authorization", ..] => {
+        ["role" | "\"role" | "authorization", ..] | ["session", "authorization", ..] => {
             Command::Unsupported("a function always runs as its own role")
         }
         _ => match parse_setting_name(words) {
-            name if is_transaction_mode(&name, words.last().unwrap_or(&"").trim_matches('\'')) => {
+            name if is_transaction_mode(
+                &name,
+                words.last().unwrap_or(&"").trim_matches(['\'', '"']),
+            ) =>
+            {
                 Command::Unsupported(ISOLATION_MESSAGE)
             }
             name => create_set(name),
@@ -300,7 +324,7 @@ fn parse_setting_name(words: &[&str]) -> String {
             let parts = words
                 .iter()
                 .take_while(|word| !matches!(**word, "to" | "=" | "from"));
-            parts.copied().collect::<String>().to_ascii_lowercase()
+            String::from_iter(parts.map(|part| unquote_name(part))).to_ascii_lowercase()
         }
     }
 }

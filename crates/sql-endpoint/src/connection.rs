@@ -58,15 +58,16 @@ pub(crate) async fn serve_connection(
         read_startup_message(&mut stream, &worker).await?,
         BytesMut::new(),
     );
-    let settings = match accept_startup(&message, id, is_excess, &worker, &mut output).await {
-        Ok(settings) => settings,
-        Err(error) => return stream.write_all(&error.0).await.ok(),
-    };
+    let settings =
+        match accept_startup(&message, &stream, id, is_excess, &worker, &mut output).await {
+            Ok(settings) => settings,
+            Err(error) => return stream.write_all(&error.0).await.ok(),
+        };
     let stream = buffer_input(GuestStream::new(stream, id, worker.clone()));
     let mut connection =
         Connection::new(stream, output, Session::new(worker.clone(), id, settings));
     if let Err(error) = connection.session.load_reported_settings().await {
-        connection.output.put(error.0);
+        connection.output.put(error.remove_messages(b"Tn").0);
         return connection.flush_output().await;
     }
     let is_idle = connection.send_ready().await.is_some()
@@ -182,7 +183,7 @@ impl Connection {
         };
         match permit {
             Ok(permit) => {
-                if matches!(tag, b'Q' | b'P') {
+                if matches!(tag, b'Q' | b'P' | b'B') {
                     self.stream.get_ref().record_statement_message();
                 }
                 let mut body = vec![0; length];
@@ -330,18 +331,41 @@ impl Connection {
         Ok(())
     }
 
-    async fn run_simple_query(&mut self, mut script: Bytes) -> Result<(), GuestError> {
+    /// A server parses all of `script` before it runs any of it.
+    async fn run_simple_query(&mut self, script: Bytes) -> Result<(), GuestError> {
         let shape = inspect_script(script.clone()).await;
         self.session.is_in_script = shape.has_several_statements;
-        if shape.has_early_commit {
+        if shape.has_early_transaction_command {
             self.session.check_syntax(script.clone()).await?;
         }
+        let (was_idle, mut output_offset) = (self.session.get_status() == b'I', self.output.len());
+        let result = self.run_script(script.clone(), &mut output_offset).await;
+        // A `BEGIN` can be undone, so only a failed script pays for this check.
+        if result.is_err()
+            && was_idle
+            && self.session.get_status() != b'I'
+            && let Err(error) = self.session.check_syntax(script).await
+        {
+            self.output.truncate(output_offset);
+            return self.session.end_block(false).await.and(Err(error));
+        }
+        result
+    }
+
+    /// Keeps `output_offset` at the start of the script's unsent output.
+    async fn run_script(
+        &mut self,
+        mut script: Bytes,
+        output_offset: &mut usize,
+    ) -> Result<(), GuestError> {
         let mut is_empty = true;
         while let Some(parsed) = take_statement(&mut script).await {
             is_empty = false;
             let statement = PreparedStatement::new(parsed, Vec::new(), None);
             let mut portal = Portal::new(statement, EMPTY_BINDING, None);
-            let description = portal.describe_result(&mut self.session, Some(0)).await?;
+            let result = portal.describe_result(&mut self.session, Some(0)).await;
+            // A simple query gets no NoData message.
+            let description = result.map_err(|error| error.remove_messages(b"n"))?;
             if description.first() == Some(&b'T') {
                 self.output.put(description);
             }
@@ -351,6 +375,7 @@ impl Connection {
             self.close_objects(&portal.statement.command);
             let flushed = self.flush_large_output().await;
             flushed.ok_or_else(|| GuestError::new("08006", "the connection is closed"))?;
+            *output_offset = self.output.len().min(*output_offset);
         }
         if is_empty {
             write_message(&mut self.output, b'I', &[]);

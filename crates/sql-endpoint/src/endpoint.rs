@@ -16,11 +16,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::budget::{Budget, MemoryPermit};
+use crate::cancellation::generate_connection_ids;
 use crate::connection::{serve_connection, serve_replaced_connection};
 use crate::image_sessions::ImageSessions;
 use crate::invocation_boundary::ConnectionId;
 use crate::invocation_boundary::InvocationBoundary;
 use crate::remote::Begin;
+use crate::server_failures::ServerFailures;
 use crate::session_collector::{SessionCollector, SessionRequests};
 use crate::stream::GuestStream;
 use crate::transaction::{SharedTransaction, Transaction};
@@ -52,6 +54,7 @@ pub(crate) struct WorkerState {
     pub(crate) boundary: InvocationBoundary,
     pub(crate) image_sessions: ImageSessions,
     pub(crate) session_requests: SessionRequests,
+    pub(crate) server_failures: Arc<ServerFailures>,
     invocation: Mutex<Option<Invocation>>,
     /// See [`SqlEndpoint::is_worker_inconsistent`].
     pub(crate) is_inconsistent: AtomicBool,
@@ -91,12 +94,18 @@ impl WorkerState {
         let _ = timeout_at(deadline, self.boundary.wait_until_drained()).await;
         let pending = self.boundary.end_invocation();
         let mut invocation = self.invocation.lock().take()?;
-        if pending.has_lost_message || pending.has_late_statement {
+        let abort_cause = self.server_failures.find_cause();
+        if pending.has_lost_message || pending.has_late_statement || abort_cause.is_some() {
             self.is_inconsistent.store(true, Ordering::Relaxed);
             invocation.get_transaction(self);
         }
         let transaction = invocation.transaction?;
-        Some(UsedTransaction::new(self.clone(), transaction, pending))
+        Some(UsedTransaction::new(
+            self.clone(),
+            transaction,
+            pending,
+            abort_cause,
+        ))
     }
 }
 
@@ -129,6 +138,7 @@ impl SqlEndpoint {
             boundary: InvocationBoundary::default(),
             image_sessions,
             session_requests: SessionRequests::default(),
+            server_failures: Arc::default(),
             invocation: Mutex::new(None),
             is_inconsistent: AtomicBool::new(false),
             outdated_statements: Mutex::default(),
@@ -176,6 +186,7 @@ impl SqlEndpoint {
         };
         let transaction = None;
         *self.state.invocation.lock() = Some(Invocation { begin, transaction });
+        self.state.server_failures.record_hooks_end();
         self.state.boundary.begin_invocation();
     }
 
@@ -192,7 +203,7 @@ impl SqlEndpoint {
 
     /// Returns whether the worker must not get another request, even after a commit. Either a handler has
     /// not waited for its statements, and the guest may send more of them at any time. Or it has left a
-    /// block open whose cursors, locks or settings are lost.
+    /// connection whose block's cursors, locks or settings are lost, or one to which a routine may have given a setting.
     pub fn is_worker_inconsistent(&self) -> bool {
         self.state.is_inconsistent.load(Ordering::Relaxed)
     }
@@ -227,13 +238,8 @@ async fn accept_connections(
     mut connections: JoinSet<Option<()>>,
     state: Arc<WorkerState>,
 ) {
-    let first_id = state
-        .image_sessions
-        .0
-        .iter()
-        .map(|saved| saved.id + 1)
-        .max();
-    for connection_id in first_id.unwrap_or(0).. {
+    let last_id = state.image_sessions.0.iter().map(|saved| saved.id).max();
+    for connection_id in generate_connection_ids(last_id) {
         let Ok((stream, client_address)) = listener.accept().await else {
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;

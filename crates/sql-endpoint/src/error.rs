@@ -34,6 +34,20 @@ impl GuestError {
         Self(output.freeze())
     }
 
+    /// Returns the error without the messages that have one of `tags`.
+    pub(crate) fn remove_messages(self, tags: &[u8]) -> Self {
+        let messages = split_messages(&self.0).filter(|message| !tags.contains(&message[0]));
+        Self(Vec::from_iter(messages).concat().into())
+    }
+
+    /// Returns the messages of a command without rows that was described and has then failed.
+    pub(crate) fn prepend_no_data(self) -> Self {
+        let mut output = BytesMut::new();
+        write_message(&mut output, b'n', &[]);
+        output.extend_from_slice(&self.remove_messages(b"Tn").0);
+        Self(output.freeze())
+    }
+
     pub(crate) fn create_malformed() -> Self {
         Self::new("08P01", "invalid message format")
     }
@@ -44,7 +58,12 @@ pub(crate) fn find_error_field(messages: &[u8], field_type: u8) -> Option<&str> 
     let error = split_messages(messages)
         .last()
         .filter(|message| message[0] == b'E')?;
-    let mut fields = error[HEADER_BYTES..].split(|byte| *byte == 0);
+    find_report_field(error, field_type)
+}
+
+/// Returns a field of one ErrorResponse or NoticeResponse.
+pub(crate) fn find_report_field(message: &[u8], field_type: u8) -> Option<&str> {
+    let mut fields = message[HEADER_BYTES..].split(|byte| *byte == 0);
     str::from_utf8(fields.find_map(|field| field.strip_prefix(&[field_type]))?).ok()
 }
 

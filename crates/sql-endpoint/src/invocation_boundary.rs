@@ -39,6 +39,17 @@ pub(crate) struct Member {
     is_in_statement: bool,
     /// The driver has asked to cancel the messages that start before this offset.
     cancel_offset: u64,
+    /// Another connection was waiting when its last statement ended.
+    has_delayed_others: bool,
+    /// It has run a statement since it last released its session locks.
+    pub(crate) may_hold_session_lock: bool,
+}
+
+pub(crate) enum CancelResult {
+    Requested,
+    UnknownConnection,
+    /// The connection's last statement has ended, and the sender may have had to wait for that.
+    Delayed,
 }
 
 impl Member {
@@ -116,8 +127,10 @@ pub(crate) struct RunningStatement<'a> {
 impl Drop for RunningStatement<'_> {
     fn drop(&mut self) {
         let state = &mut *self.boundary.state.lock();
+        let has_waiter =
+            (state.members.iter()).any(|(id, member)| *id != self.id && member.is_in_statement);
         if let Some(member) = state.members.get_mut(&self.id) {
-            member.is_in_statement = false;
+            (member.is_in_statement, member.has_delayed_others) = (false, has_waiter);
             state.pending.has_late_statement |=
                 member.is_in_invocation() && state.phase == Phase::Draining;
         }
@@ -135,6 +148,8 @@ impl InvocationBoundary {
             has_sent_statement: false,
             is_in_statement: false,
             cancel_offset: 0,
+            has_delayed_others: false,
+            may_hold_session_lock: false,
             message_offset: 0,
             invocation_offset: (state.phase == Phase::Running).then_some(0),
         };
@@ -172,12 +187,27 @@ impl InvocationBoundary {
     }
 
     /// A server ignores the request if the connection is idle.
-    pub(crate) fn request_cancel(&self, id: ConnectionId) {
+    pub(crate) fn request_cancel(&self, id: ConnectionId) -> CancelResult {
         let mut state = self.state.lock();
-        if let Some(member) = state.members.get_mut(&id) {
-            member.cancel_offset = member.count_received_bytes();
-            self.changed.notify_waiters();
+        let Some(member) = state.members.get_mut(&id) else {
+            return CancelResult::UnknownConnection;
+        };
+        member.cancel_offset = member.count_received_bytes();
+        self.changed.notify_waiters();
+        match member.has_delayed_others && !member.is_in_statement {
+            true => CancelResult::Delayed,
+            false => CancelResult::Requested,
         }
+    }
+
+    pub(crate) fn is_connected(&self, id: ConnectionId) -> bool {
+        self.state.lock().members.contains_key(&id)
+    }
+
+    /// Returns false for a connection that is closed.
+    pub(crate) fn may_hold_session_lock(&self, id: ConnectionId) -> bool {
+        let state = self.state.lock();
+        (state.members.get(&id)).is_some_and(|member| member.may_hold_session_lock)
     }
 
     pub(crate) fn take_cancel_request(&self, id: ConnectionId) -> bool {
@@ -221,6 +251,7 @@ impl InvocationBoundary {
         (state.phase, state.pending) = (Phase::Running, PendingStatements::default());
         for member in state.members.values_mut() {
             member.invocation_offset = Some(member.count_received_bytes());
+            member.has_delayed_others = false;
         }
     }
 

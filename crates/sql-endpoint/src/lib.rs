@@ -7,6 +7,7 @@
 
 mod binding;
 mod budget;
+mod cancellation;
 mod client;
 mod command;
 mod connection;
@@ -20,6 +21,7 @@ mod literals;
 mod parser;
 mod portal;
 mod remote;
+mod server_failures;
 mod session;
 mod session_collector;
 mod set_config;

@@ -15,6 +15,8 @@ const MAX_INLINE_BYTES: usize = 16 * 1024;
 /// Tokio makes a task yield after 128 units, so a pipeline of short statements yields too.
 const BYTES_PER_BUDGET_UNIT: usize = 512;
 const CORES_PER_THREAD: usize = 4;
+const TRANSACTION_KEYWORDS: [&str; 6] =
+    ["abort", "commit", "end", "release", "rollback", "savepoint"];
 
 /// Bounds the host's CPU time for long text, which no worker's cgroup accounts for.
 static THREAD_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
@@ -53,8 +55,8 @@ pub(crate) async fn take_statement(script: &mut Bytes) -> Option<ParsedStatement
 #[derive(Default)]
 pub(crate) struct ScriptShape {
     pub(crate) has_several_statements: bool,
-    /// A statement may commit or create a savepoint before a later one.
-    pub(crate) has_early_commit: bool,
+    /// A transaction command other than `BEGIN` precedes another statement, whose syntax error would not undo it.
+    pub(crate) has_early_transaction_command: bool,
 }
 
 pub(crate) async fn inspect_script(script: Bytes) -> ScriptShape {
@@ -65,11 +67,12 @@ pub(crate) async fn inspect_script(script: Bytes) -> ScriptShape {
             && statements.peek().is_some()
         {
             shape.has_several_statements = true;
-            shape.has_early_commit |= Lexer::new(&script[range]).next().is_some_and(|token| {
-                ["commit", "end", "savepoint"]
-                    .iter()
-                    .any(|keyword| token.is_keyword(keyword))
-            });
+            shape.has_early_transaction_command |=
+                Lexer::new(&script[range]).next().is_some_and(|token| {
+                    TRANSACTION_KEYWORDS
+                        .iter()
+                        .any(|keyword| token.is_keyword(keyword))
+                });
         }
         shape
     };

@@ -233,19 +233,22 @@ impl Portal {
         max_row_count: Option<u32>,
     ) -> Result<Bytes, GuestError> {
         self.is_described = true;
-        let description = if max_row_count.is_some() || self.result.is_some() {
-            let result = self.run_once(session, max_row_count.unwrap_or(0)).await?;
-            result.description.clone()
+        let result = if max_row_count.is_some() || self.result.is_some() {
+            let result = self.run_once(session, max_row_count.unwrap_or(0)).await;
+            result.map(|result| result.description.clone())
         } else {
             let statement = self.statement.create_statement(self.binding.clone(), false);
-            self.run_statement(session, statement).await?
+            self.run_statement(session, statement).await
         };
+        // The driver also keeps the description that precedes the error of an execution.
+        let (Ok(messages) | Err(GuestError(messages))) = &result;
+        let description = find_description(messages);
         // Only a statement that has a permit outlives its portal.
-        if self.statement.permit.is_some() {
+        if self.statement.permit.is_some() && !description.is_empty() {
             *self.statement.portal_description.lock() =
-                Some(Description::copy_messages(&description, session)?);
+                Some(Description::copy_messages(description, session)?);
         }
-        Ok(description)
+        result
     }
 
     /// A server takes a query's snapshot at Bind. Call this before any other statement can run.
@@ -254,7 +257,8 @@ impl Portal {
             let mut statement = self.statement.create_statement(self.binding.clone(), false);
             statement.portal_name = self.create_backend_name();
             let name = statement.portal_name.clone();
-            self.run_statement(session, statement).await?;
+            let result = self.run_statement(session, statement).await;
+            result.map_err(|error| error.remove_messages(b"Tn"))?;
             self.backend_portal = session.track_portal(name).await;
         }
         Ok(())
@@ -279,7 +283,9 @@ impl Portal {
         max_row_count: u32,
         output: &mut BytesMut,
     ) -> Result<(), GuestError> {
-        let result = self.run_once(session, max_row_count).await?;
+        let result = self.run_once(session, max_row_count).await;
+        // The backend describes each portal, but an Execute message gets no description.
+        let result = result.map_err(|error| error.remove_messages(b"Tn"))?;
         if result.unsent.is_empty() {
             write_message(output, b'C', &[b"SELECT 0\0"]);
         }
@@ -289,19 +295,14 @@ impl Portal {
                 .unsent
                 .get(..size)
                 .ok_or_else(GuestError::create_malformed)?;
-            match (message[0], result.known_column_count) {
-                (tag @ (b'D' | b'C'), _) if row_count == max_row_count && max_row_count > 0 => {
+            match message[0] {
+                tag @ (b'D' | b'C') if row_count == max_row_count && max_row_count > 0 => {
                     result.unsent.advance(if tag == b'C' { size } else { 0 });
                     write_message(output, b's', &[]);
                     break;
                 }
-                (b'T' | b'n', _) => {}
-                (b'D', Some(count)) => {
-                    let values =
-                        take_values(message, count).ok_or_else(GuestError::create_malformed)?;
-                    write_message(output, b'D', &[&count.to_be_bytes(), values]);
-                }
-                _ => output.put_slice(message),
+                b'T' | b'n' => {}
+                _ => write_known_columns(output, message, result.known_column_count)?,
             }
             row_count += u32::from(message[0] == b'D');
             is_suspended = message[0] == b's';
@@ -369,7 +370,18 @@ impl Portal {
                 (self.create_backend_name(), max_row_count);
         }
         let name = statement.portal_name.clone();
-        let messages = self.run_statement(session, statement).await?;
+        let messages = match self.run_statement(session, statement).await {
+            // A driver that streams rows would misread those before the error.
+            Err(error) if split_messages(&error.0).any(|message| message[0] == b'D') => {
+                let known_column_count = self.check_columns(session, &error.0).await?;
+                let mut output = BytesMut::new();
+                for message in split_messages(&error.0) {
+                    write_known_columns(&mut output, message, known_column_count)?;
+                }
+                return Err(GuestError(output.freeze()));
+            }
+            result => result?,
+        };
         if !name.is_empty() && self.backend_portal.is_none() {
             self.backend_portal = session.track_portal(name).await;
         }
@@ -378,23 +390,7 @@ impl Portal {
             .is_some_and(|message| message[0] == b's');
         self.backend_portal.take_if(|_| !is_suspended);
         let description = find_description(&messages);
-        let mut known_column_count = None;
-        if let Some(known) = self.statement.get_known_description()
-            && !self.is_described
-        {
-            let known_columns = list_columns(find_description(&known));
-            let columns = list_columns(description);
-            if !columns.starts_with(&known_columns)
-                && !clonesafe_faults::is_injected("skip_result_type_check")
-            {
-                return Err(session
-                    .reject_outdated_statement(&self.statement.text)
-                    .await);
-            }
-            if columns.len() > known_columns.len() {
-                known_column_count = u16::try_from(known_columns.len()).ok();
-            }
-        }
+        let known_column_count = self.check_columns(session, &messages).await?;
         session.record_current_statement(&self.statement.text);
         Ok(self.result.insert(PortalResult {
             description: messages.slice_ref(description),
@@ -403,6 +399,46 @@ impl Portal {
             unsent: messages,
         }))
     }
+
+    /// Fails unless the result in `messages` starts with the columns that the driver knows. Returns
+    /// their number if it has more.
+    async fn check_columns(
+        &self,
+        session: &mut Session,
+        messages: &[u8],
+    ) -> Result<Option<u16>, GuestError> {
+        let known = self.statement.get_known_description();
+        let Some(known) = known.filter(|_| !self.is_described) else {
+            return Ok(None);
+        };
+        let known_columns = list_columns(find_description(&known));
+        let columns = list_columns(find_description(messages));
+        if !columns.starts_with(&known_columns)
+            && !clonesafe_faults::is_injected("skip_result_type_check")
+        {
+            return Err(session
+                .reject_outdated_statement(&self.statement.text)
+                .await);
+        }
+        let known_count = u16::try_from(known_columns.len()).ok();
+        Ok(known_count.filter(|_| columns.len() > known_columns.len()))
+    }
+}
+
+/// Appends `message`, but of a DataRow only the first `known_column_count` values.
+fn write_known_columns(
+    output: &mut BytesMut,
+    message: &[u8],
+    known_column_count: Option<u16>,
+) -> Result<(), GuestError> {
+    match (message[0], known_column_count) {
+        (b'D', Some(count)) => {
+            let values = take_values(message, count).ok_or_else(GuestError::create_malformed)?;
+            write_message(output, b'D', &[&count.to_be_bytes(), values]);
+        }
+        _ => output.put_slice(message),
+    }
+    Ok(())
 }
 
 fn find_description(messages: &[u8]) -> &[u8] {

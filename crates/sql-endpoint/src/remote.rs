@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use clonesafe_protocol::rpc::sql_request::End;
-use clonesafe_protocol::rpc::{SqlBegin, SqlRequest, SqlResponse, SqlRollback, SqlStatement};
+use clonesafe_protocol::rpc::{
+    RequestKey, SqlBegin, SqlRequest, SqlResponse, SqlRollback, SqlStatement,
+};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::client::{Route, SqlClient};
@@ -26,6 +29,8 @@ pub(crate) struct RemoteTransaction {
     pub(crate) begin: Begin,
     /// Set while the ledger node has the transaction open.
     route: Option<Route>,
+    /// The rollback that [`Self::roll_back_and_confirm_reads`] has started.
+    confirmation: Option<JoinHandle<Option<SqlResponse>>>,
 }
 
 impl RemoteTransaction {
@@ -35,6 +40,7 @@ impl RemoteTransaction {
             function_name: worker.function_name.clone(),
             begin,
             route: None,
+            confirmation: None,
         }
     }
 
@@ -84,17 +90,43 @@ impl RemoteTransaction {
     }
 
     pub(crate) fn roll_back_in_background(&mut self) {
-        let (Some(route), Ok(runtime)) = (self.route.take(), tokio::runtime::Handle::try_current())
-        else {
-            return;
+        self.spawn_rollback(None);
+    }
+
+    /// Also has the ledger node confirm that the transaction's primary has no successor. A later
+    /// request could reach another primary.
+    pub(crate) fn roll_back_and_confirm_reads(&mut self) {
+        // The empty key is never committed, so its lookup is only a replication barrier.
+        if let Some(task) = self.spawn_rollback(Some(RequestKey::default())) {
+            self.confirmation = Some(task);
+        }
+    }
+
+    /// Returns true if no confirmation was requested.
+    pub(crate) async fn wait_for_read_confirmation(&mut self) -> bool {
+        let Some(task) = self.confirmation.take() else {
+            return true;
         };
+        matches!(task.await, Ok(Some(response))
+            if response.failure.is_none() && response.commit_result.is_none())
+    }
+
+    fn spawn_rollback(
+        &mut self,
+        key: Option<RequestKey>,
+    ) -> Option<JoinHandle<Option<SqlResponse>>> {
+        let route = self.route.take()?;
         let (client, deadline) = (self.client.clone(), self.begin.deadline);
         let request = SqlRequest {
-            end: Some(End::Rollback(SqlRollback::default())),
+            end: Some(End::Rollback(SqlRollback { key })),
             ..SqlRequest::default()
         };
-        runtime
-            .spawn(async move { timeout_at(deadline, client.send_request(&route, request)).await });
+        let send = async move {
+            timeout_at(deadline, client.send_request(&route, request))
+                .await
+                .ok()?
+        };
+        Some(tokio::runtime::Handle::try_current().ok()?.spawn(send))
     }
 }
 

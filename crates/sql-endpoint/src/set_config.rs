@@ -24,7 +24,7 @@ pub(crate) type Call = [Argument; 3];
 #[derive(Debug, PartialEq)]
 pub(crate) enum Calls {
     None,
-    /// The statement is a `SELECT` of nothing else, so each call runs once, and in this order.
+    /// The statement is a `SELECT` of only these and of `current_setting` calls, so each runs once, and in this order.
     Plain(Vec<Call>),
     /// Each call's value ends with the block.
     Local,
@@ -41,6 +41,15 @@ pub(crate) fn find_calls(text: &[u8]) -> Calls {
                 Some(call) => calls.push(call),
                 None => return Calls::Untraceable,
             }
+        } else if is_plain && token.is_name("current_setting") {
+            // asyncpg reads the previous value of `jit` in the statement that changes it.
+            is_plain = tokens.next_if_eq(&Token::Symbol(b'(')).is_some()
+                && tokens
+                    .next_if(|token| matches!(token, Token::Literal(_)))
+                    .is_some()
+                && (tokens.next_if_eq(&Token::Symbol(b',')).is_none()
+                    || tokens.next_if(|token| token.is_keyword("true")).is_some())
+                && tokens.next_if_eq(&Token::Symbol(b')')).is_some();
         } else if is_plain && token.is_keyword("as") {
             tokens.next();
         } else {

@@ -21,6 +21,13 @@ const UNCHECKED_NAMES: [&str; 3] = [
     "statement_timeout",
 ];
 
+/// These describe one transaction, and a backend refuses them after its first query.
+const TRANSACTION_MODE_NAMES: [&str; 3] = [
+    "transaction_deferrable",
+    "transaction_isolation",
+    "transaction_read_only",
+];
+
 /// The settings whose changes a server reports, with the values with which every backend starts.
 pub(crate) const REPORTED_SETTINGS: [(&str, &str); 5] = [
     ("client_encoding", "UTF8"),
@@ -76,16 +83,26 @@ impl Settings {
         value: &str,
         budget: &Budget,
     ) -> Result<(), GuestError> {
+        self.0
+            .retain(|setting| setting.scope != scope || !setting.name.eq_ignore_ascii_case(name));
+        self.push_setting(scope, name, value, budget)
+    }
+
+    /// Keeps an earlier value of `name`, which a partial value such as `DateStyle = ISO` modifies.
+    pub(crate) fn push_setting(
+        &mut self,
+        scope: Scope,
+        name: &str,
+        value: &str,
+        budget: &Budget,
+    ) -> Result<(), GuestError> {
         let (name, value) = (name.to_ascii_lowercase(), value.to_owned());
         if is_transaction_mode(&name, &value) {
             return Err(GuestError::new(FEATURE_NOT_SUPPORTED, ISOLATION_MESSAGE));
         }
-        // These describe one transaction, and a backend refuses them after its first query.
-        if name.starts_with("transaction_") && !name.ends_with("timeout") || name == "seed" {
+        if TRANSACTION_MODE_NAMES.contains(&name.as_str()) || name == "seed" {
             return Ok(());
         }
-        self.0
-            .retain(|setting| setting.scope != scope || setting.name != name);
         if self.0.len() == MAX_SETTING_COUNT {
             let message = format!("a connection can have {MAX_SETTING_COUNT} settings");
             return Err(GuestError::new(LIMIT_EXCEEDED, &message));

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use clonesafe_protocol::postgres::write_message;
+use futures::FutureExt;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::command::{ISOLATION_MESSAGE, is_transaction_mode};
 use crate::endpoint::{MAX_CONNECTION_COUNT, WorkerState};
@@ -41,8 +45,9 @@ pub(crate) async fn read_startup_message(
         match u32::from_be_bytes(*message.first_chunk()?) {
             code if ENCRYPTION_REQUESTS.contains(&code) => stream.write_all(b"N").await.ok()?,
             CANCEL_REQUEST => {
-                let id = ConnectionId::from_be_bytes(*message.last_chunk()?);
-                worker.boundary.request_cancel(id);
+                worker
+                    .boundary
+                    .request_cancel(ConnectionId::from_be_bytes(*message.last_chunk()?));
                 return None;
             }
             code => return (code >> 16 == PROTOCOL_VERSION >> 16).then_some(message),
@@ -54,6 +59,7 @@ pub(crate) async fn read_startup_message(
 /// Writes the answer to `message`, up to its ReadyForQuery, and returns the requested settings.
 pub(crate) async fn accept_startup(
     message: &[u8],
+    stream: &TcpStream,
     id: ConnectionId,
     is_excess: bool,
     worker: &WorkerState,
@@ -69,16 +75,19 @@ pub(crate) async fn accept_startup(
     let (version, fields) = message.split_at(4);
     let fields = String::from_utf8_lossy(fields);
     let mut settings = Settings::default();
-    for (name, value) in parse_parameters(&fields) {
+    let parameters = parse_parameters(&fields).ok_or_else(|| {
+        let text = "the startup parameter options supports only -c name=value and --name=value";
+        refuse(FEATURE_NOT_SUPPORTED, text)
+    })?;
+    for (name, value) in parameters {
         if is_transaction_mode(&name, &value) {
             return Err(refuse(FEATURE_NOT_SUPPORTED, ISOLATION_MESSAGE));
         }
-        settings.add_setting(Scope::Startup, &name, &value, &worker.budget)?;
+        settings.push_setting(Scope::Startup, &name, &value, &worker.budget)?;
     }
-    let server_version = tokio::time::timeout(LEDGER_TIMEOUT, worker.client.get_server_version());
-    let server_version = server_version.await;
+    let server_version = wait_for_server_version(stream, worker).await;
     let server_version =
-        server_version.map_err(|_| refuse("57P03", "no ledger node is reachable"))?;
+        server_version.ok_or_else(|| refuse("57P03", "no ledger node is reachable"))?;
     if version != PROTOCOL_VERSION.to_be_bytes() {
         // NegotiateProtocolVersion.
         write_message(output, b'v', &[&PROTOCOL_VERSION.to_be_bytes(), &[0; 4]]);
@@ -95,37 +104,76 @@ pub(crate) async fn accept_startup(
     Ok(settings)
 }
 
-/// Returns the settings in a startup message that a backend does not have already.
-fn parse_parameters(fields: &str) -> Vec<(String, String)> {
-    let (mut fields, mut parameters) = (fields.split('\0'), Vec::new());
+/// The wait counts as a failure of the server unless it ends before the driver's own timeout.
+async fn wait_for_server_version<'a>(
+    stream: &TcpStream,
+    worker: &'a WorkerState,
+) -> Option<&'a str> {
+    if let Some(version) = worker.client.get_server_version().now_or_never() {
+        return Some(version);
+    }
+    worker.server_failures.begin_handshake_wait();
+    let version = tokio::time::timeout(LEDGER_TIMEOUT, worker.client.get_server_version());
+    let version = version.await.ok()?;
+    let result = recv(stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    if matches!(result, Err(Errno::WOULDBLOCK) | Ok((1.., _))) {
+        worker.server_failures.end_handshake_wait();
+    }
+    Some(version)
+}
+
+/// Returns the settings in a startup message that a backend does not have already, in the order in
+/// which a server applies them. Returns `None` if `options` has another switch.
+fn parse_parameters(fields: &str) -> Option<Vec<(String, String)>> {
+    let (mut fields, mut options, mut parameters) = (fields.split('\0'), Vec::new(), Vec::new());
     while let (Some(name), Some(value)) = (fields.next(), fields.next()) {
-        if name == "options" {
-            // A NUL stands for an escaped space while the text is split.
-            for option in value.replace("\\ ", "\0").split_whitespace() {
-                let option = option.trim_start_matches("-c").trim_start_matches("--");
-                if let Some((name, value)) = option.split_once('=') {
-                    parameters.push((name.replace('-', "_"), value.replace('\0', " ")));
-                }
-            }
-        } else {
-            parameters.push((name.to_owned(), value.to_owned()));
+        match name {
+            "options" => options = parse_options(value)?,
+            "" | "user" | "database" => {}
+            _ => parameters.push((name.to_owned(), value.to_owned())),
         }
     }
-    parameters.retain_mut(|(name, value)| {
-        name.make_ascii_lowercase();
-        let is_default = |(known, default): &(&str, &str)| {
-            known.eq_ignore_ascii_case(name) && default.eq_ignore_ascii_case(value)
-        };
-        match (name.as_str(), value.as_str()) {
-            ("" | "user" | "database", _) | ("application_name", "") => false,
-            ("datestyle", "ISO") | ("client_encoding", "'utf-8'" | "utf-8" | "UTF-8") => false,
-            // Every positive value selects the shortest exact form, as the default does.
-            ("extra_float_digits", "1" | "2" | "3") => false,
-            _ => !SERVER_PARAMETERS
-                .iter()
-                .chain(&REPORTED_SETTINGS)
-                .any(is_default),
+    let mut settings = Vec::<(String, String)>::new();
+    for (name, value) in options.into_iter().chain(parameters) {
+        let name = name.to_ascii_lowercase();
+        if !is_default_value(&name, &value) || settings.iter().any(|earlier| earlier.0 == name) {
+            settings.push((name, value));
         }
-    });
-    parameters
+    }
+    Some(settings)
+}
+
+fn parse_options(text: &str) -> Option<Vec<(String, String)>> {
+    let (mut arguments, mut characters) = (vec![String::new()], text.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => arguments.last_mut()?.extend(characters.next()),
+            _ if character.is_ascii_whitespace() => arguments.push(String::new()),
+            _ => arguments.last_mut()?.push(character),
+        }
+    }
+    let mut arguments = arguments.iter().filter(|argument| !argument.is_empty());
+    let mut options = Vec::new();
+    while let Some(argument) = arguments.next() {
+        let option = match argument.split_at_checked(2)? {
+            ("-c", "") => arguments.next()?,
+            ("-c" | "--", option) => option,
+            _ => return None,
+        };
+        let (name, value) = option.split_once('=')?;
+        options.push((name.replace('-', "_"), value.to_owned()));
+    }
+    Some(options)
+}
+
+fn is_default_value(name: &str, value: &str) -> bool {
+    match (name, value) {
+        ("application_name", "") | ("datestyle", "ISO") => true,
+        ("client_encoding", "'utf-8'" | "utf-8" | "UTF-8") => true,
+        // Every positive value selects the shortest exact form, as the default does.
+        ("extra_float_digits", "1" | "2" | "3") => true,
+        _ => (SERVER_PARAMETERS.iter().chain(&REPORTED_SETTINGS)).any(|(known, default)| {
+            known.eq_ignore_ascii_case(name) && default.eq_ignore_ascii_case(value)
+        }),
+    }
 }

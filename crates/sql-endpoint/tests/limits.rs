@@ -2,23 +2,22 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod harness;
+
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use clonesafe_protocol::postgres::write_message;
-use clonesafe_protocol::rpc::sql_server::{Sql, SqlServer};
+use clonesafe_protocol::rpc::sql_server::Sql;
 use clonesafe_protocol::rpc::{SqlCall, SqlReply, SqlResponse, SqlStatement};
-use clonesafe_sql_endpoint::{SqlClient, SqlEndpoint};
 use clonesafe_test_support::assert_test_fails;
-use clonesafe_transport::{
-    CertificateAuthority, ReplicaSet, Role, accept_connections, build_server,
-};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tonic::{Request, Response, Status, Streaming};
+
+use crate::harness::{start_endpoint, start_ledger};
 
 /// Three items of this size fit into 48 MiB with 192 KiB to spare.
 const LARGE_ITEM_BYTES: usize = (16 << 20) - (64 << 10);
@@ -56,30 +55,6 @@ impl Sql for TestLedger {
         });
         Ok(Response::new(replies.boxed()))
     }
-}
-
-async fn start_ledger() -> Arc<SqlClient> {
-    let authority = CertificateAuthority::generate().unwrap();
-    let [ledger, host] =
-        [Role::Ledger, Role::Host].map(|role| authority.issue_identity(role, "node").unwrap());
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let router = build_server().add_service(SqlServer::new(TestLedger));
-    tokio::spawn(router.serve_with_incoming(accept_connections(&ledger, listener)));
-    SqlClient::new(ReplicaSet::new(&host, Role::Ledger, [&address]).unwrap())
-}
-
-async fn start_endpoint(client: &Arc<SqlClient>) -> (SqlEndpoint, SocketAddr) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let endpoint = SqlEndpoint::start(
-        listener,
-        Vec::new(),
-        Default::default(),
-        client.clone(),
-        "function",
-    );
-    (endpoint, address)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -158,7 +133,7 @@ impl Connection {
 #[tokio::test]
 async fn connections_of_a_worker_hold_at_most_48_mib() {
     const ITEMS: [Item; 3] = [Item::Statement, Item::Parameter, Item::UnreadResult];
-    let client = start_ledger().await;
+    let client = start_ledger(TestLedger).await;
     let (_endpoint, address) = start_endpoint(&client).await;
     let mut holders = Vec::new();
     for item in ITEMS {
@@ -197,7 +172,7 @@ fn connections_hold_more_without_the_budget() {
 
 #[tokio::test]
 async fn worker_has_at_most_128_connections() {
-    let (_endpoint, address) = start_endpoint(&start_ledger().await).await;
+    let (_endpoint, address) = start_endpoint(&start_ledger(TestLedger).await).await;
     let mut connections = Vec::new();
     for _ in 0..128 {
         connections.push(Connection::open(address).await.unwrap());

@@ -8,6 +8,10 @@ use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 
 use crate::ServerError;
 
+/// Debug messages have their own limit, beyond which they are dropped. In a read-only transaction, the
+/// endpoint turns them on for a guest that has not asked for them.
+const MAX_DEBUG_BYTES: usize = 1024 * 1024;
+
 pub(crate) struct Collector {
     /// For each statement, whether it is executed.
     executions: Vec<bool>,
@@ -15,6 +19,7 @@ pub(crate) struct Collector {
     output: BytesMut,
     /// The size of all outputs so far, including what was left out.
     byte_count: usize,
+    debug_byte_count: usize,
     is_check_next: bool,
     pub(crate) has_failed_check: bool,
     /// The server has sent a notice during or after the last statement.
@@ -30,6 +35,7 @@ impl Collector {
             response: SqlResponse::default(),
             output: BytesMut::new(),
             byte_count: 0,
+            debug_byte_count: 0,
             is_check_next: false,
             has_failed_check: false,
             has_final_notice: false,
@@ -56,6 +62,12 @@ impl Collector {
             // ParseComplete, BindComplete, CloseComplete, NotificationResponse.
             b'1' | b'2' | b'3' | b'A' => {}
             _ if self.response.has_error => {}
+            b'N' if is_debug_message(message) => {
+                self.debug_byte_count += message.len();
+                if self.debug_byte_count <= MAX_DEBUG_BYTES {
+                    self.output.put_slice(message);
+                }
+            }
             b'n' if self.is_check_next => self.is_check_next = false,
             _ => self.add_output(message, is_truncated),
         }
@@ -93,4 +105,10 @@ impl Collector {
             self.response.outputs.push(self.output.split().freeze());
         }
     }
+}
+
+/// The endpoint depends on the message that reports a notification, so that one does not count.
+fn is_debug_message(notice: &[u8]) -> bool {
+    let has_field = |field: &[u8]| notice.split(|byte| *byte == 0).any(|other| other == field);
+    (has_field(b"VDEBUG") || has_field(b"VLOG")) && !has_field(b"RAsync_Notify")
 }

@@ -40,6 +40,8 @@ pub enum SqlError {
     IncompleteIndex,
     #[error("the database's primary has changed")]
     PrimaryChanged,
+    #[error("no standby has confirmed that the database's primary has no successor")]
+    UnconfirmedPrimary,
     #[error("the database connection failed: {0}")]
     Io(#[from] std::io::Error),
     #[error(transparent)]

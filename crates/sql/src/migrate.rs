@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError};
-use clonesafe_faults::is_injected;
 use clonesafe_protocol::api::{Migration, MigrationReport};
 use clonesafe_protocol::keys::KeyRing;
-use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::Backend;
-use crate::migration_order::{Script, list_new_scripts};
+use crate::migration_order::{Script, Step, list_steps, sort_scripts};
+use crate::migration_transaction::{format_renaming, format_transaction, has_legacy_quote_escape};
 use crate::pg_dump::{DUMP_REMEDY, adapt_dump, is_dump};
+use crate::row_security::check_row_security;
 use crate::{ServerError, SqlError};
 
 const MAX_IDENTIFIER_BYTES: usize = 63;
@@ -31,11 +31,9 @@ const HISTORY_SQL: &str = "
         name text PRIMARY KEY, checksum text NOT NULL, applied_at timestamptz NOT NULL DEFAULT now());
     SELECT checksum || name FROM clonesafe_migrations";
 
-const DATA_LOSS_CHECK_SQL: &str = include_str!("check_data_loss.sql");
 const TRIGGER_CREATION_SQL: &str = include_str!("create_truncate_triggers.sql");
-const MIGRATION_SQL: &str = include_str!("run_migration.sql");
 const DATA_LOSS_CODE: &str = "CSDL0";
-/// A lock failure whose rollback has undone the whole script. The detail is the original SQLSTATE.
+/// A lock failure or a concurrent run, whose rollback has undone the whole script. The detail is the original SQLSTATE.
 const RETRY_CODE: &str = "CSRT0";
 /// A lock failure after the use of a sequence, whose name is the message.
 const USED_SEQUENCE_CODE: &str = "CSSQ0";
@@ -83,11 +81,22 @@ pub enum MigrationError {
     )]
     UsedSequence(String, String),
     #[error(
-        "migration {0} was not applied, because a string or routine body has `public.NAME` on line {1}, \
-         and the dump's objects move to the schema {2}. Write `{2}.NAME` there. If the text is data, \
-         write it as `('public' || '.NAME')`"
+        "migration {0} was not applied, because a string or routine body has `public` on line {1}, \
+         and the dump's objects move to the schema {2}. Write `{2}` or `{2}.NAME` there. If the text \
+         is data, put `U&` before its string, as in `U&'public'`"
     )]
     StaleReference(String, usize, String),
+    #[error(
+        "migration {0} is a dump that enables row level security on table {1}. The function's role owns \
+         that table, so its policies do not apply. Add a migration with `ALTER TABLE {1} FORCE ROW LEVEL \
+         SECURITY`, or with `NO FORCE` if the function must see every row"
+    )]
+    RowSecurity(String, String),
+    #[error(
+        "migration {0} was not applied, because it turns standard_conforming_strings off and has a \
+         backslash before a quote; write that quote as ''"
+    )]
+    QuoteEscape(String),
     #[error(
         "the credential was revoked or has expired, so the migrations were stopped; those that had \
          finished stay applied"
@@ -106,8 +115,12 @@ pub async fn apply_migrations<Verdict: Future<Output = bool>>(
     migrations: &[Migration],
     is_permitted: impl Fn() -> Verdict,
 ) -> Result<MigrationReport, MigrationError> {
+    let scripts = sort_scripts(migrations);
+    check_row_security(&scripts)?;
     create_role(database, ring, function_name).await?;
-    let mut backend = Backend::open(database, ring, function_name, MIGRATION_OPTIONS).await?;
+    let open_backend = || Backend::open(database, ring, function_name, MIGRATION_OPTIONS);
+    let mut backend = open_backend().await?;
+    let primary = backend.primary.clone();
     let mut report = MigrationReport {
         schema_name: backend.login.role_name.clone(),
         applied_names: Vec::new(),
@@ -117,14 +130,43 @@ pub async fn apply_migrations<Verdict: Future<Output = bool>>(
             sleep(PERMISSION_POLL_INTERVAL).await;
         }
     };
+    let apply_scripts = async {
+        let mut retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
+        loop {
+            if !is_permitted().await {
+                return Err(MigrationError::NotPermitted);
+            }
+            match run_next_step(&mut backend, &scripts, &mut report.applied_names).await? {
+                StepOutcome::NoStep => break,
+                StepOutcome::Committed => retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT,
+                StepOutcome::Repeatable(error) if Instant::now() > retry_deadline => {
+                    return Err(error);
+                }
+                StepOutcome::Repeatable(_) => sleep(LOCK_RETRY_DELAY).await,
+            }
+            // A file gets a new session, as it does if it is the only new one. That has no temporary
+            // table or prepared statement of the previous file, and has the role's current defaults.
+            let previous_backend = std::mem::replace(&mut backend, open_backend().await?);
+            previous_backend.close_connection(database).await;
+        }
+        // No invocation uses the new tables yet, so their locks delay none.
+        if !report.applied_names.is_empty() {
+            backend.run_query(TRIGGER_CREATION_SQL).await?;
+        }
+        Ok(())
+    };
     let result = tokio::select! {
-        result = apply_scripts(&mut backend, migrations, &is_permitted, &mut report.applied_names) => result,
+        result = apply_scripts => result,
         () = wait_for_refusal => Err(MigrationError::NotPermitted),
     };
     backend.close_connection(database).await;
     result?;
     // This write follows the scripts' commits, so it returns once those are replicated too.
     create_role(database, ring, function_name).await?;
+    // On another primary, that write says nothing about the scripts.
+    if primary.has_changed() {
+        return Err(SqlError::PrimaryChanged.into());
+    }
     Ok(report)
 }
 
@@ -147,93 +189,65 @@ async fn create_role(
     }
 }
 
-async fn apply_scripts<Verdict: Future<Output = bool>>(
+enum StepOutcome {
+    NoStep,
+    Committed,
+    /// The step was rolled back whole, because of a lock or a concurrent run.
+    Repeatable(MigrationError),
+}
+
+async fn run_next_step(
     backend: &mut Backend,
-    migrations: &[Migration],
-    is_permitted: &impl Fn() -> Verdict,
+    scripts: &[Script<'_>],
     applied_names: &mut Vec<String>,
-) -> Result<(), MigrationError> {
-    let mut history = backend.run_query(HISTORY_SQL).await?;
-    for mut script in list_new_scripts(migrations, &history)? {
-        let is_dump = is_dump(&script.text);
-        if is_dump {
-            let schema_name = &backend.login.role_name;
-            script.text = adapt_dump(&script.text, schema_name).map_err(|line_number| {
-                MigrationError::StaleReference(
-                    script.name.to_owned(),
-                    line_number,
-                    schema_name.clone(),
-                )
-            })?;
+) -> Result<StepOutcome, MigrationError> {
+    let history = backend.run_query(HISTORY_SQL).await?;
+    let mut steps = list_steps(scripts, &history)?;
+    // A script can delete its own record.
+    steps.retain(|step| {
+        !matches!(step, Step::Apply(script) if applied_names.iter().any(|name| name == script.name))
+    });
+    let (name, transaction, new_script) = match steps.first() {
+        None => return Ok(StepOutcome::NoStep),
+        Some(&Step::Rename { old_name, new_name }) => {
+            let transaction = format_renaming(old_name, new_name, history.len());
+            (new_name, transaction, None)
         }
-        let retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
-        while !history.contains(&script.format_record()) {
-            if !is_permitted().await {
-                return Err(MigrationError::NotPermitted);
-            }
+        Some(&Step::Apply(script)) => {
+            let text = adapt_script(script, &backend.login.role_name)?;
             backend.run_query(TRIGGER_CREATION_SQL).await?;
-            let mut error = match backend.run_query(&format_transaction(&script)).await {
-                Ok(_) => {
-                    applied_names.push(script.name.to_owned());
-                    backend.run_query("RESET ALL").await?;
-                    break;
-                }
-                Err(SqlError::Server(error)) if !error.is_fatal => error,
-                Err(error) => return Err(error.into()),
-            };
-            // A rollback keeps prepared statements and the session's advisory locks.
-            backend.run_query("DISCARD ALL").await?;
-            history = backend.run_query(HISTORY_SQL).await?;
-            // A concurrent run may have applied this script, or one with its name and another text.
-            list_new_scripts(migrations, &history)?;
-            if error.code == "23505" && history.contains(&script.format_record()) {
-                break;
-            }
-            if error.code != RETRY_CODE || Instant::now() > retry_deadline {
-                if is_dump {
-                    error.message += DUMP_REMEDY;
-                }
-                return Err(describe_script_error(script.name.to_owned(), error));
-            }
-            sleep(LOCK_RETRY_DELAY).await;
+            let transaction = format_transaction(script, &text, history.len());
+            (script.name, transaction, Some(script))
         }
+    };
+    let mut error = match backend.run_query(&transaction).await {
+        Ok(_) => {
+            applied_names.extend(new_script.map(|_| name.to_owned()));
+            return Ok(StepOutcome::Committed);
+        }
+        Err(SqlError::Server(error)) if !error.is_fatal => error,
+        Err(error) => return Err(error.into()),
+    };
+    if new_script.is_some_and(|script| is_dump(&script.text)) {
+        error.message += DUMP_REMEDY;
     }
-    // No invocation uses the new tables yet, so their locks delay none.
-    if !applied_names.is_empty() {
-        backend.run_query(TRIGGER_CREATION_SQL).await?;
+    let is_repeatable = error.code == RETRY_CODE;
+    match describe_script_error(name.to_owned(), error) {
+        error if is_repeatable => Ok(StepOutcome::Repeatable(error)),
+        error => Err(error),
     }
-    Ok(())
 }
 
-/// One message is one transaction, which holds no lock while this node is paused. The row comes
-/// first and so excludes a concurrent run.
-///
-/// `EXECUTE` refuses transaction commands. A `COMMIT` would store the row with only a part of the
-/// script, and the remainder would never run. It also refuses `SELECT INTO` as the last statement.
-fn format_transaction(script: &Script) -> String {
-    let (name, Script { checksum, text, .. }) = (escape_literal(script.name), script);
-    let insert = format!("INSERT INTO clonesafe_migrations VALUES ({name}, '{checksum}')");
-    if is_injected("allow_migration_commit") {
-        return format!("{insert}; {text}");
+fn adapt_script(script: &Script, schema_name: &str) -> Result<String, MigrationError> {
+    if has_legacy_quote_escape(&script.text) {
+        return Err(MigrationError::QuoteEscape(script.name.to_owned()));
     }
-    // A deferred trigger can delete rows and wait for locks too.
-    let mut statements = format!("{text}\n; SET CONSTRAINTS ALL IMMEDIATE");
-    if !script.allows_data_loss {
-        statements = format_block(DATA_LOSS_CHECK_SQL, &statements);
+    if !is_dump(&script.text) {
+        return Ok(script.text.clone());
     }
-    format_block(MIGRATION_SQL, &format!("{insert}; {statements}"))
-}
-
-/// Returns a `DO` statement whose body is `template`, with `statements` as its literal `:script`.
-fn format_block(template: &str, statements: &str) -> String {
-    let body = template.replace(":script", &quote_with_dollars(statements));
-    format!("DO {}", quote_with_dollars(&body))
-}
-
-/// Escaping would double each quote at each level of nesting. `text` cannot contain its own hash.
-fn quote_with_dollars(text: &str) -> String {
-    let hash = blake3::hash(text.as_bytes());
-    format!("$_{hash}${text}$_{hash}$")
+    adapt_dump(&script.text, schema_name).map_err(|line_number| {
+        MigrationError::StaleReference(script.name.to_owned(), line_number, schema_name.to_owned())
+    })
 }
 
 fn describe_script_error(name: String, error: ServerError) -> MigrationError {

@@ -17,6 +17,25 @@ const IGNORED_SETTINGS: [&str; 4] = [
     "transaction_timeout",
 ];
 
+/// Marks a string whose `public` must stay unchanged. `pg_dump` never writes this form.
+pub(crate) const DATA_PREFIX: &str = "U&'";
+
+/// A separate `public` in a string is taken for the schema only in a routine or view that has one of these.
+const SCHEMA_WORDS: [&str; 12] = [
+    "current_schema",
+    "execute",
+    "information_schema",
+    "nspname",
+    "pg_namespace",
+    "quote_ident",
+    "regnamespace",
+    "schemaname",
+    "set_config",
+    "tg_table_schema",
+    "to_regclass",
+    "to_regnamespace",
+];
+
 /// Their first argument is the name of an object.
 const NAME_FUNCTIONS: [&str; 8] = [
     "currval",
@@ -38,17 +57,18 @@ pub(crate) fn is_dump(text: &str) -> bool {
 /// Moves the objects that the dump `text` creates in `public` to `schema_name`, and removes the
 /// statements that concern only `psql` or the original server.
 ///
-/// The error is the number of a line where a string still refers to a moved object in `public`.
+/// The error is the number of a line where a string may still refer to the moved objects.
 pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> Result<String, usize> {
     let text = remove_restrict_commands(text);
     let mut ranges = Vec::from_iter(split_statements(text.as_bytes()));
     ranges.retain(|range| !is_ignored(&text[range.clone()], schema_name));
     let statements = ranges.iter().map(|range| &text[range.clone()]);
-    let object_names = HashSet::from_iter(statements.filter_map(find_created_name));
+    let names = statements.flat_map(|text| [find_created_name(text), find_index_name(text)]);
+    let object_names = HashSet::from_iter(names.flatten());
     let mut output = String::new();
     for range in ranges {
         let statement = replace_schema(&text[range.clone()], &object_names, schema_name, false);
-        if let Some(offset) = find_stale_reference(&statement, &object_names) {
+        if let Some(offset) = find_stale_reference(&statement, &object_names, schema_name) {
             let prefixes = [&text[..range.start], &statement[..offset]];
             return Err(1 + prefixes.concat().matches('\n').count());
         }
@@ -57,33 +77,87 @@ pub(crate) fn adapt_dump(text: &str, schema_name: &str) -> Result<String, usize>
     Ok(output)
 }
 
-/// Returns the offset of a `public.NAME` in a string, which can be either data or dynamic SQL.
-fn find_stale_reference(statement: &str, object_names: &HashSet<String>) -> Option<usize> {
-    let mut tokens = Lexer::new(statement.as_bytes());
-    if tokens.next()?.is_keyword("comment") {
+/// Returns the offset of a `public` in a string, which can be either data or the schema's name.
+fn find_stale_reference(
+    statement: &str,
+    object_names: &HashSet<String>,
+    schema_name: &str,
+) -> Option<usize> {
+    let (tokens, _) = list_tokens(statement);
+    if tokens.first()?.is_keyword("comment") || tokens.get(1)?.is_keyword("type") {
         return None;
     }
-    tokens.find_map(|token| {
-        let Token::Literal(content) = token else {
-            return None;
+    let is_code = |token: &Token| {
+        ["function", "procedure", "view"]
+            .iter()
+            .any(|word| token.is_keyword(word))
+    };
+    let mut words =
+        statement.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let uses_schemas = tokens.iter().take(4).any(is_code)
+        && words.any(|word| {
+            SCHEMA_WORDS
+                .iter()
+                .any(|other| word.eq_ignore_ascii_case(other))
+        });
+    (0..tokens.len()).find_map(|index| {
+        let content = match tokens[index..] {
+            // The label of an enum that the dump creates.
+            [_, Token::Symbol(b':'), Token::Symbol(b':'), schema, ..]
+                if schema.is_name(schema_name) =>
+            {
+                return None;
+            }
+            [Token::Literal(content), ..] => std::str::from_utf8(content).ok()?,
+            _ => return None,
         };
-        let content = std::str::from_utf8(content).ok()?;
-        let lowercase_content = content.to_ascii_lowercase();
-        let (offset, _) = lowercase_content
-            .match_indices("public")
-            .find(|(offset, schema)| {
-                // An escape such as `\n` is no part of the word.
-                let is_word_suffix = !content[..*offset].ends_with("\\n")
-                    && !content[..*offset].ends_with("\\t")
-                    && content[..*offset]
-                        .ends_with(|last: char| last.is_alphanumeric() || last == '_');
-                let rest = content[offset + schema.len()..].trim_start_matches('"');
-                !is_word_suffix
-                    && (rest.trim_start().strip_prefix('.'))
-                        .is_some_and(|rest| may_name_object(rest, object_names))
-            })?;
-        Some(content.as_ptr().addr() - statement.as_ptr().addr() + offset)
+        let start = content.as_ptr().addr() - statement.as_ptr().addr();
+        let text = &statement[..start + content.len()];
+        (content.to_ascii_lowercase().match_indices("public"))
+            .map(|(offset, word)| start + offset..start + offset + word.len())
+            .find(|word| {
+                may_name_schema(
+                    &text[..word.start],
+                    &text[word.end..],
+                    object_names,
+                    uses_schemas,
+                )
+            })
+            .map(|word| word.start)
     })
+}
+
+/// Returns whether the `public` between `before` and `after` can stand for the moved objects' schema.
+fn may_name_schema(
+    before: &str,
+    after: &str,
+    object_names: &HashSet<String>,
+    uses_schemas: bool,
+) -> bool {
+    let is_word_character = |character: char| character.is_alphanumeric() || character == '_';
+    // An escape such as `\n` is no part of the word.
+    let follows_escape = before.ends_with("\\n") || before.ends_with("\\t");
+    let string_start = before.rfind('\'').map_or(0, |index| index + 1);
+    if before[..string_start].ends_with(DATA_PREFIX)
+        || before.ends_with(is_word_character) && !follows_escape
+        || after.starts_with(is_word_character)
+    {
+        return false;
+    }
+    if let Some(name) = after.trim_start_matches('"').trim_start().strip_prefix('.') {
+        return may_name_object(name, object_names);
+    }
+    let clause = before.trim_end_matches([' ', '\'', '"', '=']).as_bytes();
+    let follows_word = |word: &str| {
+        let start = clause.len().saturating_sub(word.len());
+        clause[start..].eq_ignore_ascii_case(word.as_bytes())
+    };
+    // Before another word, as in "public key", only `SCHEMA public` is SQL.
+    let precedes_word = (after.trim_start_matches(' ')).starts_with(char::is_alphabetic);
+    ["schema", "search_path", "search_path to"]
+        .into_iter()
+        .any(follows_word)
+        || uses_schemas && !precedes_word
 }
 
 /// Returns whether `text` starts with one of `object_names`, or with a name that is computed.
@@ -164,6 +238,30 @@ fn find_created_name(statement: &str) -> Option<String> {
     }
 }
 
+/// Returns the name of the index that a statement creates, which is in its table's schema.
+fn find_index_name(statement: &str) -> Option<String> {
+    let tokens = Lexer::new(statement.as_bytes()).take_while(|token| *token != Token::Symbol(b'('));
+    let words = Vec::from_iter(tokens.map(convert_token));
+    match Vec::from_iter(words.iter().map(String::as_str))[..] {
+        ["create", "index", name, ..]
+        | ["create", "unique", "index", name, ..]
+        | [
+            "alter",
+            "table",
+            "only",
+            _,
+            ".",
+            _,
+            "add",
+            "constraint",
+            name,
+            "primary" | "unique" | "exclude",
+            ..,
+        ] => Some(name.to_owned()),
+        _ => None,
+    }
+}
+
 /// Other objects in `public`, such as an extension's types, stay there. Literals that are data are unchanged.
 fn replace_schema(
     text: &str,
@@ -195,7 +293,7 @@ fn replace_schema(
             }
             (Token::Literal(b"public"), _) if is_routine && is_in_search_path(before) => Some((
                 "'public'",
-                format!("{}, 'public'", escape_literal(schema_name)),
+                format!("{}, {DATA_PREFIX}public'", escape_literal(schema_name)),
             )),
             (Token::Literal(content), _)
                 if is_object_reference(before, after)

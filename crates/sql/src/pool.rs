@@ -15,13 +15,15 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::backend::Backend;
 use crate::queue::{Permit, PermitQueue};
 use crate::reset::reset_session;
+use crate::transaction::BEGIN_SQL;
 use crate::{SqlError, Transaction};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RESET_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The timeouts apply only after a `RESET`, since each transaction sets its own.
-const BACKEND_OPTIONS: &str = "-c default_transaction_isolation=read\\ committed \
+/// The timeouts apply only after a `RESET`, since each transaction sets its own. It also names its
+/// isolation level, so that `clonesafe_api.check_default_isolation` sees the server's default.
+const BACKEND_OPTIONS: &str = "\
     -c default_transaction_read_only=off -c client_min_messages=notice -c idle_session_timeout=0 \
     -c statement_timeout=30s -c idle_in_transaction_session_timeout=10s \
     -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=2 -c tcp_user_timeout=40s \
@@ -106,7 +108,7 @@ impl BackendPool {
         let transaction = self.begin_transaction(function_name, deadline, Duration::MAX);
         let literal = escape_literal(request_id);
         let script = format!(
-            "BEGIN; SET LOCAL statement_timeout = 0; SELECT clonesafe_api.lock_request({literal}); ROLLBACK"
+            "{BEGIN_SQL}; SET LOCAL statement_timeout = 0; SELECT clonesafe_api.lock_request({literal}); ROLLBACK"
         );
         transaction.await?.run_query(&script).await
     }

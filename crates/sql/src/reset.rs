@@ -5,10 +5,11 @@ use clonesafe_protocol::keys::generate_random_bytes;
 
 use crate::backend::Backend;
 
-/// `DISCARD ALL`, but without `DISCARD PLANS`, after which the next commit would plan every
-/// statement of the fence again.
+/// `DISCARD ALL`, but with `DISCARD PLANS` only if the function can use a routine. After that, the
+/// next commit plans every statement of the fence again.
 const RESET_SQL: &str = "RESET ALL; SET SESSION AUTHORIZATION DEFAULT; CLOSE ALL; DEALLOCATE ALL; \
-    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; SELECT pg_catalog.pg_advisory_unlock_all()";
+    UNLISTEN *; DISCARD TEMP; DISCARD SEQUENCES; \
+    SELECT clonesafe_api.discard_routine_plans(), pg_catalog.pg_advisory_unlock_all()";
 
 pub(crate) fn format_reset_script() -> String {
     if is_injected("skip_session_reset") {

@@ -7,6 +7,29 @@ use clonesafe_protocol::postgres::{REFUSAL_SQLSTATE, is_transient_sqlstate};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::Message;
 
+/// A failed file operation has one of these codes unless its `errno` has one of class 53 or 58. `EROFS`
+/// and `EACCES` give the first.
+const FILE_ERROR_CODES: [&str; 3] = ["42501", "42809", "XX000"];
+/// The server's source files that report such errors only for its own storage.
+const STORAGE_SOURCE_FILES: [&str; 16] = [
+    "buffile.c",
+    "bufmgr.c",
+    "bufpage.c",
+    "copydir.c",
+    "dsm_impl.c",
+    "fd.c",
+    "fileset.c",
+    "logtape.c",
+    "md.c",
+    "relmapper.c",
+    "sharedtuplestore.c",
+    "slru.c",
+    "smgr.c",
+    "storage.c",
+    "tuplestore.c",
+    "xlog.c",
+];
+
 /// An ErrorResponse. It displays without `message` and `detail`, which can quote values.
 #[derive(Default)]
 pub struct ServerError {
@@ -14,6 +37,7 @@ pub struct ServerError {
     pub message: String,
     pub detail: String,
     constraint_name: Option<String>,
+    is_from_storage: bool,
     pub(crate) is_fatal: bool,
 }
 
@@ -29,6 +53,7 @@ impl ServerError {
                 b'C' => error.code = value,
                 b'M' => error.message = value,
                 b'D' => error.detail = value,
+                b'F' => error.is_from_storage = STORAGE_SOURCE_FILES.contains(&value.as_str()),
                 b'n' => error.constraint_name = Some(value),
                 b'V' => error.is_fatal = value != "ERROR",
                 _ => {}
@@ -44,10 +69,15 @@ impl ServerError {
         let prefixes = ["53", "57", "58", "XX"];
         prefixes.iter().any(|prefix| self.code.starts_with(prefix))
             && !matches!(self.code.as_str(), "53400" | "57014" | "XX000")
+            || self.is_storage_failure()
+    }
+
+    fn is_storage_failure(&self) -> bool {
+        FILE_ERROR_CODES.contains(&self.code.as_str()) && self.is_from_storage
     }
 
     pub(crate) fn is_transient(&self) -> bool {
-        self.is_fatal || is_transient_sqlstate(&self.code)
+        self.is_fatal || is_transient_sqlstate(&self.code) || self.is_storage_failure()
     }
 }
 

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use clonesafe_database::{Parameters, PrimaryWatch, parameters};
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::postgres::{EMPTY_BINDING, create_command, write_message};
+use clonesafe_protocol::postgres::{
+    EMPTY_BINDING, REFUSAL_SQLSTATE, create_command, write_message,
+};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use postgres_protocol::escape::escape_literal;
 use tokio::time::{Instant, timeout_at};
@@ -24,6 +26,7 @@ use crate::reset::format_reset_script;
 use crate::wire::{write_parse, write_query, write_statement};
 use crate::{BackendPool, SqlError};
 
+pub(crate) const BEGIN_SQL: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 const GUARD_PORTAL: &[u8] = b"clonesafe_transaction\0";
 /// `clonesafe.guard_transaction` raises this with the outcome as its message.
 const REJECTION_CODE: &str = "CS001";
@@ -144,6 +147,11 @@ impl Transaction {
             {
                 Err(SqlError::OtherExecution)
             }
+            Some(error)
+                if response.outputs.len() <= prologue.len() && error.code == REFUSAL_SQLSTATE =>
+            {
+                Err(SqlError::Server(error))
+            }
             // The function has not seen this error, or could not avoid it.
             Some(error) if response.outputs.len() <= prologue.len() => Err(SqlError::Begin(error)),
             // The handler would turn it into a function error or a response, which no client retries.
@@ -255,9 +263,12 @@ impl Transaction {
         write_statement(&mut request, &commit);
         let mut collector = Collector::new(checked.iter().chain([&commit]));
         // After an error before the COMMIT, this script fails too, and the drop rolls back.
-        let script = format!("{COMMIT_CHECK_SQL}; {}", format_reset_script());
+        let reload_query = self.pool.database.get_reload_query();
+        let queries = [COMMIT_CHECK_SQL, reload_query.unwrap_or_default()];
+        let script = format!("{}; {}", queries.join("; "), format_reset_script());
         let result = self.exchange_messages(request, Some(&script), &mut collector);
-        let is_confirmed = result.await.is_ok() && self.receive_commit_check().await;
+        let is_confirmed =
+            result.await.is_ok() && self.receive_commit_check(reload_query.is_some()).await;
         match collector.error {
             Some(error) if error.code == REJECTION_CODE => CommitAttempt::Rejected {
                 outcome: error.message,
@@ -285,10 +296,16 @@ impl Transaction {
     }
 
     /// Returns whether the results of [`COMMIT_CHECK_SQL`] show a fenced and durable commit.
-    async fn receive_commit_check(&mut self) -> bool {
+    async fn receive_commit_check(&mut self, has_load_time: bool) -> bool {
         let deadline = self.deadline;
         let result = timeout_at(deadline, self.get_backend().complete_query(&[])).await;
         let Ok(Ok(values)) = result else { return false };
+        let is_probed = |time: &String| self.pool.database.is_reload_probed(time);
+        if has_load_time && !values.get(3).is_some_and(is_probed) {
+            // No probe will have this backend's own load time, so it must be closed.
+            self.get_backend().status = None;
+            return false;
+        }
         self.is_reset = self.get_backend().status == Some(b'I');
         matches!(&values[..], [has_passed_fence, fsync, standby_names, ..]
             if has_passed_fence == "on" && fsync == "on"
@@ -307,7 +324,7 @@ impl Transaction {
         let request_id =
             (self.request_id.as_deref()).map_or_else(|| "NULL".to_owned(), escape_literal);
         let guard = format!("CALL clonesafe_api.begin_transaction({timeout_ms}, {request_id})");
-        vec![create_command("BEGIN"), create_command(guard)]
+        vec![create_command(BEGIN_SQL), create_command(guard)]
     }
 
     /// The results of `next_query` stay unread.

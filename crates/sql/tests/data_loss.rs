@@ -2,13 +2,12 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod migration_runner;
+
 use std::time::Duration;
 
-use clonesafe_database::{Database, Keys, parameters};
-use clonesafe_postgres::TemporaryServer;
-use clonesafe_protocol::api::Migration;
-use clonesafe_protocol::keys::RootKeys;
-use clonesafe_sql::apply_migrations;
+use clonesafe_database::parameters;
+use migration_runner::Runner;
 
 const SCHEMA: &str = "
     CREATE TABLE payments (id integer PRIMARY KEY, amount integer);
@@ -20,49 +19,19 @@ const SCHEMA: &str = "
     CREATE TABLE all_events PARTITION OF events DEFAULT;
     INSERT INTO events VALUES (1);
     CREATE SEQUENCE numbers;
+    CREATE TYPE price AS (amount integer, currency text);
+    CREATE TYPE unused_price AS (amount integer, currency text);
+    CREATE DOMAIN prices AS price[];
+    CREATE TABLE offers (prices prices);
+    SELECT lo_from_bytea(4711, 'receipt');
     CREATE TABLE queue AS SELECT 1 AS id;
     DELETE FROM queue";
 
-struct Runner {
-    server: TemporaryServer,
-    database: Database,
-    keys: Keys,
-}
-
 impl Runner {
-    async fn start_database() -> Self {
-        let server = TemporaryServer::start().await.unwrap();
-        let database = Database::connect(server.get_url()).await.unwrap();
-        let keys = Keys::follow(database.clone(), RootKeys::generate()).await;
-        Self {
-            server,
-            database,
-            keys: keys.unwrap(),
-        }
-    }
-
     /// Applies [`SCHEMA`] and `script`, and returns how many of the two were new.
     async fn apply_script(&self, script: &str) -> Result<usize, String> {
-        let migrations = [("1.sql", SCHEMA), ("2.sql", script)].map(|(name, script)| Migration {
-            name: name.into(),
-            script: script.into(),
-        });
-        let ring = self.keys.get_ring();
-        match apply_migrations(&self.database, &ring, "pay", &migrations, || async { true }).await {
-            Ok(report) => Ok(report.applied_names.len()),
-            Err(error) => Err(error.to_string()),
-        }
-    }
-
-    async fn count_rows(&self, sql: &'static str) -> usize {
-        let rows = self.database.query_rows(sql, parameters![], Duration::MAX);
-        rows.await.unwrap().len()
-    }
-
-    async fn wait_for_row(&self, sql: &'static str) {
-        while self.count_rows(sql).await == 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+        self.apply_files(&[("1.sql", SCHEMA), ("2.sql", script)])
+            .await
     }
 
     async fn count_payments(&self) -> usize {
@@ -109,6 +78,11 @@ async fn migration_that_destroys_data_is_rolled_back() {
             "truncates table payments",
         ),
         ("RESET ALL; TRUNCATE payments", "truncates table payments"),
+        (
+            "ALTER TYPE price DROP ATTRIBUTE currency",
+            "drops column currency of type price",
+        ),
+        ("SELECT lo_unlink(4711)", "pg_largeobject"),
         ("DROP SEQUENCE numbers", "drops sequence numbers"),
         ("TRUNCATE hidden", "truncates table hidden"),
         ("TRUNCATE events", "truncates table all_events"),
@@ -162,6 +136,7 @@ async fn migration_that_keeps_all_data_is_applied() {
         ALTER TABLE payments RENAME id TO payment_id;
         UPDATE payments SET amount = amount * 100;
         DROP INDEX by_amount;
+        ALTER TYPE unused_price DROP ATTRIBUTE currency;
         ALTER TABLE hidden RENAME TO archive;
         ALTER TABLE queue ALTER id TYPE bigint;
         CREATE TABLE scratch AS SELECT ':script';
@@ -229,14 +204,14 @@ async fn migration_is_repeated_after_a_lock_timeout_only_if_it_used_no_sequence(
     client.batch_execute(sql).await.unwrap();
     for (statement, expected_value) in [
         ("SELECT nextval('numbers')", 1_i64),
-        ("SELECT setval('numbers', last_value + 10) FROM numbers", 11),
+        ("SELECT setval('numbers', last_value + 10) FROM numbers", 1),
         (
             "SELECT setval('numbers', last_value + 10, false) FROM numbers",
-            21,
+            1,
         ),
         (
             "-- clonesafe: allow-data-loss\nSELECT nextval('numbers')",
-            21,
+            2,
         ),
     ] {
         let script = format!("{statement}; ALTER TABLE queue ADD amount integer");

@@ -19,6 +19,11 @@ const SCHEMA: &str = r#"
         state state DEFAULT 'public');
     COMMENT ON TABLE customers IS 'public.customers';
     CREATE INDEX ON "Orders" (state);
+    CREATE TABLE payments (day integer PRIMARY KEY, visibility text DEFAULT 'public',
+        executed_at date, schema_version integer, access jsonb DEFAULT '{"visibility": "public"}') PARTITION BY RANGE (day);
+    CREATE TABLE all_payments PARTITION OF payments DEFAULT;
+    CREATE INDEX by_visibility ON payments (visibility);
+    COMMENT ON INDEX by_visibility IS 'for listings';
     CREATE VIEW summary AS SELECT note, state FROM customers JOIN "Orders" ON customer_id = customers.id;
     CREATE FUNCTION open_order() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN
         INSERT INTO public."Orders" (customer_id) SELECT currval('public.customers_id_seq') FROM customers
@@ -26,7 +31,7 @@ const SCHEMA: &str = r#"
                 AND pg_get_serial_sequence('public.customers', 'id') IS NOT NULL;
         RETURN NEW;
     END $$;
-    CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW EXECUTE FUNCTION open_order()"#;
+    CREATE TRIGGER open_order AFTER INSERT ON customers FOR EACH ROW WHEN (NEW.note <> 'public') EXECUTE FUNCTION open_order()"#;
 
 fn run_client(program: &str, server: &TemporaryServer, arguments: &[&str]) -> String {
     let directory = find_postgres_directory(Path::new("")).unwrap();
@@ -97,6 +102,13 @@ async fn dump_of_the_public_schema_is_created_in_that_of_the_function() {
         r#"PERFORM has_table_privilege('"public"."Orders"', 'insert')"#,
         "EXECUTE format('DELETE FROM public.%I', 'customers')",
         "PERFORM to_regclass('public.' || 'customers')",
+        "PERFORM to_regclass('public' || '.customers')",
+        "PERFORM FROM information_schema.tables WHERE table_schema = 'public'",
+        "PERFORM FROM pg_tables WHERE schemaname = ANY ('{audit,public}')",
+        "EXECUTE format('DELETE FROM %I.%I', 'public', 'customers')",
+        "EXECUTE 'SELECT ''public''::regnamespace'",
+        "SET LOCAL search_path = public",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA public TO current_user",
     ] {
         let routine = format!(
             "CREATE OR REPLACE PROCEDURE public.run_statement() LANGUAGE plpgsql AS $$ BEGIN\n{statement};\nEND $$"

@@ -9,7 +9,12 @@ use clonesafe_postgres::TemporaryServer;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-const SESSION_SOURCES: [&str; 14] = [
+const SESSION_SOURCES: [&str; 19] = [
+    "BEGIN EXECUTE format('SET %1$I = %2$L', a, b); END",
+    "BEGIN SELECT source INTO command FROM logins; EXECUTE command; END",
+    "BEGIN EXECUTE format('SET app.%1$I = %2$L', a, b); END",
+    "BEGIN EXECUTE (SELECT command FROM login_commands); END",
+    "BEGIN FOR login IN SELECT * FROM logins LOOP EXECUTE login.command; END LOOP; END",
     "SET app.tenant = 1",
     "BEGIN /* it's */ set SESSION \"TimeZone\" TO 'UTC'; END",
     "BEGIN IF a THEN -- it's\n SET TIME ZONE 'UTC'; END IF; END",
@@ -25,7 +30,15 @@ const SESSION_SOURCES: [&str; 14] = [
     "SELECT set_config('a.b', set_config('a.c', '', false), true)",
     "UPDATE pg_catalog.pg_settings SET setting = '1' WHERE name = a",
 ];
-const BLOCK_SOURCES: [&str; 8] = [
+const BLOCK_SOURCES: [&str; 16] = [
+    "BEGIN EXECUTE format('/* old rows */ DELETE FROM %I', t); END",
+    r"BEGIN EXECUTE E'\nDELETE FROM ' || t; END",
+    r"BEGIN SELECT E'\nDELETE FROM ' || t INTO command FROM tables; EXECUTE command; END",
+    "BEGIN IF a IS DISTINCT FROM extract(epoch FROM now()) THEN EXECUTE command; END IF; END",
+    "BEGIN EXECUTE format('UPDATE %I ', t) || format('SET %1$I = %2$L', a, b); END",
+    "BEGIN FOR rule IN SELECT * FROM rules LOOP EXECUTE rule.query INTO score; END LOOP; END",
+    "BEGIN command := format($a$DELETE FROM %I$a$, t); EXECUTE command; END",
+    "BEGIN EXECUTE (SELECT pg_get_indexdef(id) FROM saved_indexes); END",
     "BEGIN SET LOCAL app.tenant = 1; END",
     "BEGIN EXECUTE 'SET LOCAL ' || a; END",
     "SELECT pg_catalog.set_config('a.' || lower(b), coalesce((SELECT max(c) FROM d), ''), TRUE)",

@@ -6,9 +6,10 @@ process.execArgv = [];
 require("./prepare_thread.js");
 
 const { setImmediate: waitForImmediate } = require("node:timers/promises");
-const { trackBackgroundWork } = require("./background_work.js");
+const backgroundWork = require("./background_work.js");
 const { Connection } = require("./connection.js");
 const { HostRefusedError } = require("./errors.js");
+const { isOwnedByLatestExecution, trackExecutions } = require("./executions.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { CREDENTIAL_PATH, runtimeState } = require("./host_calls.js");
@@ -30,7 +31,6 @@ const WARM_UP_COUNT = 20;
  * @type {{ resource: string, errorType?: string } | undefined}
  */
 let phase;
-const backgroundWork = process.env._CLONESAFE_SQL ? trackBackgroundWork() : undefined;
 /** The headers for the next call of `invocation/next`. */
 let backgroundReport = "";
 
@@ -38,10 +38,16 @@ let backgroundReport = "";
 async function runFunction(handlerName) {
   const connection = await Connection.openConnection();
   runtimeState.connection = connection;
-  process.on("uncaughtException", (error) => exitWithError(connection, error));
+  trackExecutions();
+  backgroundWork.trackBackgroundWork();
+  process.on("uncaughtException", (error) => {
+    // The error may quote another request. After the exit, the gateway runs this one again.
+    if (!phase?.errorType && !isOwnedByLatestExecution()) phase = undefined;
+    exitWithError(connection, error);
+  });
   try {
     phase = { resource: "init", errorType: "Runtime.InitError" };
-    if (backgroundWork) forbidIdempotency();
+    if (backgroundWork.HAS_SQL) forbidIdempotency();
     await warmUpRuntime(connection);
     const handler = await loadHandler(handlerName);
     phase = { resource: "init", errorType: "Runtime.BeforeSnapshotError" };
@@ -73,7 +79,6 @@ async function warmUpRuntime(connection) {
       identity.getIdentity().workerId,
       Math.random(),
     ];
-    backgroundWork?.recordEarlierWork();
     encodeResponse(await callHandler(generateValues, await connection.callHost(CREDENTIAL_PATH)));
     await waitForImmediate();
   }
@@ -121,7 +126,6 @@ async function serveInvocation(connection, handler) {
   const resource = `invocation/${request.headers.get("lambda-runtime-aws-request-id")}`;
   phase = { resource };
   await hooks.waitForLateHooks();
-  backgroundWork?.recordEarlierWork();
   const result = callHandler(handler, request);
   await Promise.allSettled([result]);
   await hooks.waitForLateHooks();
@@ -130,7 +134,7 @@ async function serveInvocation(connection, handler) {
     (error) => reportError(connection, error),
   );
   phase = undefined;
-  if (backgroundWork && !(await backgroundWork.waitForNewWork())) {
+  if (backgroundWork.HAS_SQL && !(await backgroundWork.waitForNewWork())) {
     backgroundReport = "Clonesafe-Background-Work: running\r\n";
   }
 }

@@ -16,15 +16,16 @@ function discardCryptoCaches() {
 }
 
 /**
- * @param {object[]} targets The objects whose method `name` uses the cache.
+ * Returns a function that intercepts a method which uses the cache of `crypto[name]`.
  * @param {string} name
  * @param {number} capacity
  * @param {unknown[]} drainArguments
  */
-function drainOnFirstUse(targets, name, capacity, ...drainArguments) {
+function createInterceptor(name, capacity, ...drainArguments) {
   const consumeValue = Reflect.get(crypto, name);
-  for (const target of targets.filter((target) => name in target)) {
-    interceptCalls(target, name, (original, receiver, args) => {
+  return (/** @type {object} */ target, methodName = name) => {
+    if (!(methodName in target)) return;
+    interceptCalls(target, methodName, (original, receiver, args) => {
       reseedIfRestored();
       if (!drainedNames.has(name)) {
         for (let index = 0; index < capacity; index++) consumeValue(...drainArguments);
@@ -32,15 +33,21 @@ function drainOnFirstUse(targets, name, capacity, ...drainArguments) {
       }
       return Reflect.apply(original, receiver, args);
     });
-  }
+  };
 }
 
 function interceptCryptoCaches() {
   registerReseeder(discardCryptoCaches);
-  const targets = [crypto, Object.getPrototypeOf(crypto.webcrypto)];
-  drainOnFirstUse(targets, "randomUUID", UUID_CACHE_CAPACITY);
-  drainOnFirstUse(targets, "randomUUIDv7", UUID_CACHE_CAPACITY);
-  drainOnFirstUse(targets, "randomInt", INTEGER_CACHE_CAPACITY, 2);
+  const interceptUuids = createInterceptor("randomUUID", UUID_CACHE_CAPACITY);
+  for (const interceptMethod of [
+    interceptUuids,
+    createInterceptor("randomUUIDv7", UUID_CACHE_CAPACITY),
+    createInterceptor("randomInt", INTEGER_CACHE_CAPACITY, 2),
+  ]) {
+    interceptMethod(crypto);
+    interceptMethod(Object.getPrototypeOf(crypto.webcrypto));
+  }
+  interceptUuids(URL, "createObjectURL");
 }
 
 module.exports = { interceptCryptoCaches };

@@ -3,7 +3,11 @@
 
 const { statSync } = require("node:fs");
 const path = require("node:path");
+const { Stream } = require("node:stream");
 const { pathToFileURL } = require("node:url");
+const { recordEarlierWork, waitForCallbacks } = require("./background_work.js");
+const { runInExecution } = require("./executions.js");
+const { parsePayload } = require("./payload.js");
 
 /** @typedef {import("./types").Handler} Handler */
 
@@ -53,6 +57,35 @@ async function loadHandler(handlerName) {
 }
 
 /**
+ * Tells from its source what `handler` does with its callback and those of its context. A wrapper
+ * passes the callback on after the context, whether or not the wrapped handler takes it.
+ * @param {Handler} handler
+ */
+function classifyCallbackUse(handler) {
+  const source = Function.prototype.toString.call(handler);
+  const secondName = source.match(/^[\w\s$]*\([^,()]+,\s*(\w+)/)?.[1];
+  if (secondName && new RegExp(`\\b${secondName}\\.(done|fail|succeed)\\b`).test(source))
+    return "used";
+  if (handler.length === 0 && /^[\w\s$]*\(\s*\.\.\./.test(source)) return "forwarded";
+  if (handler.length < 3) return "unused";
+  const [, contextName, name] = source.match(/^[\w\s$]*\([^,()]+,\s*(\w+),\s*(\w+),?\s*\)/) ?? [];
+  if (!name || /\barguments\b/.test(source)) return "forwarded";
+  const parts = source.split(new RegExp(`\\b${contextName},\\s*${name}\\b`));
+  if (parts.some((part) => new RegExp(`\\b${name}\\b`).test(part))) return "used";
+  return parts.length > 2 ? "forwarded" : "unused";
+}
+
+/**
+ * Returns whether `value` is a server, a request or a timer, which a handler returns by accident.
+ * @param {unknown} value
+ */
+function isHandle(value) {
+  return value instanceof Stream || typeof Object(value).unref === "function";
+}
+
+/**
+ * The first result wins, whether it comes from the callback, the context or the promise. A return
+ * value is the result only if no pending work can still deliver another one.
  * @param {Handler} handler
  * @param {import("./connection.js").Response} request
  * @returns {Promise<unknown>}
@@ -62,7 +95,21 @@ function callHandler(handler, { headers, body }) {
   if (traceHeader) process.env._X_AMZN_TRACE_ID = traceHeader;
   else if (hasTraceHeader) delete process.env._X_AMZN_TRACE_ID;
   hasTraceHeader = Boolean(traceHeader);
+  recordEarlierWork();
   return new Promise((resolve, reject) => {
+    let hasResult = false;
+    /** @type {(() => void) | undefined} */
+    let sendDeferredResult;
+    /** @param {unknown} result */
+    const succeed = (result) => {
+      if (!hasResult) resolve(result);
+      hasResult = true;
+    };
+    /** @param {unknown} error */
+    const fail = (error) => {
+      hasResult = true;
+      reject(error);
+    };
     const deadline = Number(headers.get("lambda-runtime-deadline-ms"));
     /** @type {import("./types").Context} */
     const context = {
@@ -77,31 +124,61 @@ function callHandler(handler, { headers, body }) {
       memoryLimitInMB,
       callbackWaitsForEmptyEventLoop: true,
       getRemainingTimeInMillis: () => Math.max(0, deadline - Date.now()),
-      done: (error, result) => (error == null ? resolve(result) : reject(error)),
-      succeed: resolve,
-      fail: reject,
+      done: (error, result) => (error == null ? succeed(result) : fail(error)),
+      succeed,
+      fail,
     };
-    let hasCalledBack = false;
     /** @type {import("./types").Callback} */
     const callback = (error, result) => {
-      if (hasCalledBack) return;
-      hasCalledBack = true;
-      const isCurrent = handleEmptyEventLoop === finishWithoutResult;
-      if (isCurrent && error == null && context.callbackWaitsForEmptyEventLoop) {
-        handleEmptyEventLoop = () => resolve(result);
+      if (!hasResult && error == null && context.callbackWaitsForEmptyEventLoop) {
+        hasResult = true;
+        sendDeferredResult = () => resolve(result);
+        handleEmptyEventLoop = sendDeferredResult;
       } else {
         context.done(error, result);
       }
     };
+    /** @type {(result: unknown, ignored: import("./background_work.js").IgnoredWork) => Promise<void>} */
+    const succeedAfterCallbacks = (result, ignored) =>
+      waitForCallbacks(ignored, () => hasResult).then(() => succeed(result), fail);
     /** @type {unknown} */
     let returnValue;
-    const isPromise = () => typeof Object(returnValue).then === "function";
-    const finishWithoutResult = () =>
-      isPromise() ? reject(new Error("the handler's promise can never settle")) : resolve(null);
-    handleEmptyEventLoop = finishWithoutResult;
-    returnValue = handler(JSON.parse(body.toString() || "{}"), context, callback);
-    if (isPromise()) Promise.resolve(returnValue).then(resolve, reject);
-    else if (returnValue !== undefined && handler.length < 3) resolve(returnValue);
+    let isPromisePending = false;
+    handleEmptyEventLoop = () => {
+      if (isPromisePending) fail(new Error("the handler's promise can never settle"));
+      else succeed(returnValue);
+    };
+    try {
+      const event = parsePayload(body);
+      const value = runInExecution(context.awsRequestId, () => handler(event, context, callback));
+      isPromisePending = typeof Object(value).then === "function";
+      if (isPromisePending) {
+        Promise.resolve(value).then((result) => {
+          isPromisePending = false;
+          // A pool's idle connections would keep the event loop from becoming empty.
+          if (sendDeferredResult) {
+            if (result !== undefined) return sendDeferredResult();
+            return waitForCallbacks({ answeredSockets: true, longTimers: true }, () => false).then(
+              sendDeferredResult,
+              fail,
+            );
+          }
+          if (isHandle(result)) return;
+          const use = result === undefined ? classifyCallbackUse(handler) : "unused";
+          if (use === "unused") return succeed(result);
+          succeedAfterCallbacks(null, { answeredSockets: true, longTimers: use === "forwarded" });
+        }, fail);
+      } else if (value !== undefined && !isHandle(value)) {
+        returnValue = value;
+        // A handler with one parameter has neither the context nor the callback.
+        if (handler.length === 1) succeed(value);
+        else if (handler.length < 3) {
+          succeedAfterCallbacks(value, { longTimers: classifyCallbackUse(handler) !== "used" });
+        }
+      }
+    } catch (error) {
+      fail(error);
+    }
   });
 }
 

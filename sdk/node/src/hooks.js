@@ -14,11 +14,26 @@ const afterRestoreHooks = [];
 const lateHookResults = [];
 let isServing = false;
 
+// A child process inherits this variable. It can load the function's modules again, but is neither
+// checkpointed nor restored, so its hooks are not due.
+const RUNNER_VARIABLE = "_CLONESAFE_HOOK_RUNNER";
+// A preloaded module runs before the runtime's first statement.
+if (isMainThread && process.argv[1] === `${__dirname}/bootstrap.js`) {
+  process.env[RUNNER_VARIABLE] = "clonesafe";
+}
+
 /** @param {Hook} hook */
 function checkHook(hook) {
   if (typeof hook !== "function")
     throw new TypeError(`hook has type ${typeof hook}, expected function`);
   if (!isMainThread) throw new Error("hooks must be registered on the main thread");
+  // Outside a sandbox, as in a unit test, no hook is due.
+  if (process.env.AWS_LAMBDA_RUNTIME_API && !process.env[RUNNER_VARIABLE]) {
+    throw new Error(
+      `hook ${hook.name || "<anonymous>"} would never run, because this copy of the SDK is not the ` +
+        'runtime\'s; replace `command` in function.toml with `runtime = "node"` and `handler`',
+    );
+  }
 }
 
 /** @param {Hook} hook */

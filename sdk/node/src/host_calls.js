@@ -3,6 +3,7 @@
 
 const { Connection } = require("./connection.js");
 const { HostRefusedError } = require("./errors.js");
+const { isContextOfLaterExecution } = require("./executions.js");
 const { restoreFlag } = require("./identity.js");
 const { encodeEntries } = require("./json.js");
 const { forbidIdempotency } = require("./powertools.js");
@@ -72,6 +73,17 @@ function stageDocument(context, resource, body) {
   if (!connection?.isIdle) {
     const name = resource === "entries" ? "stageEntries" : "stageCall and stageCancellation";
     throw new Error(`${name} must be called on the main thread, before the handler finishes`);
+  }
+  // A test worker must not end its process.
+  if (connection instanceof Connection && isContextOfLaterExecution(context)) {
+    const error = new Error(
+      "The worker terminates, because work that an earlier request has started stages with the " +
+        "context of the running one. Await that work, or start it in an after-restore hook.",
+    );
+    console.error(error.stack);
+    // The caller can also be a queue's consumer with a job of the running request. An exception
+    // would fail that request, whereas an exit makes the gateway run it again.
+    process.exit(1);
   }
   const path = `/clonesafe/v1/invocation/${context.awsRequestId}/${resource}`;
   const sendDocument = () =>

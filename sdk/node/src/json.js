@@ -3,6 +3,7 @@
 // `{}` for a value that JSON lacks, and that would commit.
 
 const { isDate, isMap, isNumberObject, isPromise, isSet } = require("node:util/types");
+const { refuseRoundedIntegers } = require("./payload.js");
 
 /**
  * @this {Record<string, unknown>}
@@ -28,12 +29,22 @@ function checkEntryValue(key, value) {
     const typeName = value?.constructor.name ?? "undefined";
     throw new TypeError(`entries has a value of type ${typeName}, which has no JSON form`);
   }
+  if (Number.isInteger(value) && !Number.isSafeInteger(value)) {
+    throw new RangeError("entries has an integer beyond 2^53, which may be rounded; use a string");
+  }
   return checkNumber.call(this, key, value);
+}
+
+/** @param {unknown} value */
+function encodeJson(value) {
+  return JSON.stringify(value, checkNumber) ?? "null";
 }
 
 /** @param {unknown} result */
 function encodeResponse(result) {
-  return JSON.stringify(result, checkNumber) ?? "null";
+  const json = encodeJson(result);
+  refuseRoundedIntegers(json);
+  return json;
 }
 
 /** @param {unknown} entries */
@@ -43,7 +54,9 @@ function encodeEntries(entries) {
       `entries has type ${typeof entries}, expected an array; pass [entry] to stage a single one`,
     );
   }
-  return JSON.stringify(entries, checkEntryValue);
+  const json = JSON.stringify(entries, checkEntryValue);
+  refuseRoundedIntegers(json);
+  return json;
 }
 
-module.exports = { encodeEntries, encodeResponse };
+module.exports = { encodeEntries, encodeJson, encodeResponse };

@@ -8,8 +8,9 @@ const workerThreads = require("node:worker_threads");
 const { interceptCryptoCaches } = require("./crypto_caches.js");
 const { updateProcessId } = require("./identity.js");
 const { replaceMathRandom } = require("./math_random.js");
-const { checkThreadPools, trackRandomPools } = require("./random_pools.js");
+const { checkThreadPools, exemptFromReseeding, trackRandomPools } = require("./random_pools.js");
 const {
+  generateSeed,
   interceptCalls,
   isInitializing,
   registerReseeder,
@@ -58,6 +59,8 @@ interceptCryptoCaches();
 trackRandomPools();
 preloadInNewThreads();
 if (!workerThreads.isMainThread && isInitializing()) reseedOnWakeup();
-// `deploy` inserts calls of this into ID libraries.
+// `deploy` inserts calls of these into ID libraries.
 Object.defineProperty(globalThis, "__clonesafeRegisterReseeder", { value: registerReseeder });
+Object.defineProperty(globalThis, "__clonesafeGenerateSeed", { value: generateSeed });
+Object.defineProperty(globalThis, "__clonesafeExemptArray", { value: exemptFromReseeding });
 syncBuiltinESMExports();

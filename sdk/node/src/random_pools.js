@@ -3,6 +3,7 @@
 // worker, or a key, which must not change. The runtime cannot tell which, so it fails the deploy.
 
 const crypto = require("node:crypto");
+const { isAnyArrayBuffer } = require("node:util/types");
 const { runInNewContext } = require("node:vm");
 const { isMainThread } = require("node:worker_threads");
 const { interceptCalls, isInitializing, runReseeders } = require("./reseeding.js");
@@ -12,19 +13,32 @@ const { answerCheckRequests, reportPool, waitForRestoreIfClosed } = require("./t
 const MIN_POOL_LENGTH = 128;
 const MAX_POOL_LENGTH = 1 << 20;
 
-/** @type {Set<WeakRef<NodeJS.ArrayBufferView>>} */
+/** @typedef {NodeJS.ArrayBufferView | ArrayBufferLike} Bytes */
+
+/** @type {Set<WeakRef<Bytes>>} */
 const references = new Set();
 /**
  * The digest of each array's random content, and an error with the stack of the call that filled it.
- * @type {WeakMap<ArrayBufferView, { digest: string, error: Error }>}
+ * @type {WeakMap<Bytes, { digest: string, error: Error }>}
  */
 const records = new WeakMap();
 const exemptArrays = new WeakSet();
 let hasOpenReport = false;
 
-/** @param {NodeJS.ArrayBufferView} array */
+/** @param {Bytes} array */
 function computeDigest(array) {
-  return crypto.createHash("sha256").update(array).digest("hex");
+  const view = ArrayBuffer.isView(array) ? array : new Uint8Array(array);
+  return crypto.createHash("sha256").update(view).digest("hex");
+}
+
+/**
+ * Another view can keep the bytes of a whole buffer. A buffer that has other content too, such as
+ * the shared one of `Buffer.allocUnsafe`, outlives its views anyway.
+ * @param {Bytes} bytes
+ */
+function findOwner(bytes) {
+  const isWhole = ArrayBuffer.isView(bytes) && bytes.byteLength === bytes.buffer.byteLength;
+  return isWhole ? bytes.buffer : bytes;
 }
 
 /**
@@ -32,8 +46,8 @@ function computeDigest(array) {
  * @param {unknown} value
  */
 function recordArray(value) {
-  if (!isInitializing() || !ArrayBuffer.isView(value)) return true;
-  const array = /** @type {NodeJS.ArrayBufferView} */ (value);
+  if (!isInitializing() || !(ArrayBuffer.isView(value) || isAnyArrayBuffer(value))) return true;
+  const array = findOwner(/** @type {Bytes} */ (value));
   if (array.byteLength < MIN_POOL_LENGTH || array.byteLength > MAX_POOL_LENGTH) return true;
   if (!records.has(array)) references.add(new WeakRef(array));
   const error = new Error(
@@ -54,7 +68,8 @@ function recordArray(value) {
 function findUnknownPool() {
   for (const reference of references) {
     const array = reference.deref();
-    if (array && !exemptArrays.has(array)) {
+    // A transferred buffer has no bytes left.
+    if (array?.byteLength && !exemptArrays.has(array)) {
       const record = records.get(array);
       if (record?.digest === computeDigest(array)) return record.error;
       records.delete(array);
@@ -92,7 +107,7 @@ function checkThreadPools(isRequested = false) {
  * @param {T} bytes
  */
 function exemptFromReseeding(bytes) {
-  exemptArrays.add(bytes);
+  exemptArrays.add(bytes).add(bytes.buffer ?? bytes);
   if (hasOpenReport && isInitializing()) updateReport(findUnknownPool());
   return bytes;
 }

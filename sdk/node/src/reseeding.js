@@ -53,6 +53,7 @@ function interceptCalls(target, name, apply) {
 }
 
 module.exports = {
+  generateSeed,
   interceptCalls,
   isInitializing,
   registerReseeder,

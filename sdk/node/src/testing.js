@@ -3,10 +3,13 @@
 
 const { randomUUID } = require("node:crypto");
 const { isDeepStrictEqual } = require("node:util");
+const { trackBackgroundWork } = require("./background_work.js");
+const { trackExecutions } = require("./executions.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
-const { encodeResponse } = require("./json.js");
+const { encodeJson, encodeResponse } = require("./json.js");
 const { TestHost, isValidRequestId } = require("./test_host.js");
+const { checkEntryText, findErrorStatus } = require("./test_output.js");
 
 /** @typedef {import("./testing_types").AttemptOptions} AttemptOptions */
 /** @typedef {import("./testing_types").Result} Result */
@@ -17,6 +20,9 @@ const HANDLER_TIMEOUT_MS = 5000;
 
 /** @type {Promise<unknown>} */
 let lastOperation = Promise.resolve();
+
+trackExecutions();
+trackBackgroundWork();
 
 /**
  * A process has one generation, so one worker runs at a time.
@@ -34,7 +40,7 @@ function runExclusively(operation) {
  * @param {unknown} value
  */
 function encodeBoundedJson(name, value) {
-  const json = encodeResponse(value);
+  const json = name === "response" ? encodeResponse(value) : encodeJson(value);
   if (Buffer.byteLength(json) > MAX_PAYLOAD_BYTES) {
     throw new RangeError(`the ${name} has more than ${MAX_PAYLOAD_BYTES} bytes`);
   }
@@ -147,9 +153,9 @@ class Worker {
       const output = await callHandler(this.#handler, { headers, body: Buffer.from(payload) });
       await hooks.waitForLateHooks();
       const response = JSON.parse(encodeBoundedJson("response", output));
-      const { httpMethod, rawPath } = Object(JSON.parse(payload));
-      const status = Number(response?.statusCode);
-      if ((httpMethod || rawPath) && status >= 400 && !this.#commitStatuses.includes(status)) {
+      checkEntryText(staged.entries);
+      const status = findErrorStatus(JSON.parse(payload), response, this.#commitStatuses);
+      if (status) {
         return createResult({
           response,
           error: new Error(`HTTP status ${status} does not commit`),

@@ -38,6 +38,10 @@ test("a failure commits nothing", async () => {
     [{ entries: ["x".repeat(2 ** 20)] }, /1048576 bytes/],
     [{ delays: Array(101).fill(0) }, /100 messages/],
     [{ entries: [1], rawPath: "/", statusCode: 500 }, /status 500/],
+    [{ entries: [1], requestContext: { elb: {} }, statusCode: "500 Error" }, /status 500/],
+    [{ entries: [1], rawPath: "/", statusCode: 307 }, /status 307/],
+    [{ entries: [{ "a\0": 1 }] }, /U\+0000/],
+    [{ entries: ["\ud83d"] }, /unpaired surrogate/],
   ]) {
     const result = await worker.invokeHandler(event, { requestId: "r" });
     assert.match(String(result.error), /** @type {RegExp} */ (expected));

@@ -1,10 +1,11 @@
+import copy
 import enum
 import json
 from decimal import Decimal
 
 import pytest
 
-from clonesafe._json import encode_json
+from clonesafe._json import encode_json, encode_response, parse_payload
 
 
 @pytest.mark.parametrize("text", ["12345678901234567.89", "0.10", "-1E+400", "0E-7"])
@@ -30,3 +31,17 @@ def test_decimal_subclass_keeps_all_digits():
         STANDARD = "0.18"
 
     assert encode_json([Money("1250.345"), TaxRate.STANDARD]) == b"[1250.345,0.18]"
+
+
+@pytest.mark.parametrize("text", ["98765432109876.57", "-1.000000000000000001e-5", "0.1"])
+def test_number_of_a_payload_keeps_all_digits(text):
+    payload = f'{{"amount":[{text}]}}'.encode()
+    event = copy.deepcopy(parse_payload(payload))
+    assert encode_response(event) == payload
+    assert Decimal(str(event["amount"][0])) == Decimal(text)
+    assert event["amount"][0] + 0.5 == float(text) + 0.5
+
+
+def test_long_number_that_a_float_can_hold_is_a_plain_float():
+    numbers = parse_payload(b"[0.30000000000000004, 12.500000000000000000, 19.989999999999998]")
+    assert list(map(type, numbers)) == [float] * 3

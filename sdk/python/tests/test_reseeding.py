@@ -1,5 +1,8 @@
 import _random
+import ctypes
 import gc
+import os
+import platform
 import random
 
 import pytest
@@ -69,6 +72,29 @@ def test_exempt_generators_keep_their_sequences(write_page):
     generators = [clonesafe.exempt_from_reseeding(generator) for generator in create_generators()]
     reseed_generators()
     assert draw_values(generators) == expected
+
+
+def test_preparation_changes_no_generator(write_page):
+    libc = ctypes.CDLL(None)
+    libc.srand(1)
+    expected = libc.rand()
+    libc.srand(1)
+    factories = [random.Random, numpy_random.RandomState, numpy_random.default_rng]
+    generators = [factory(1) for factory in factories]
+    _reseeding.prepare_reseeding()
+    assert libc.rand() == expected
+    for factory, generator in zip(factories, generators):
+        assert generator.random() == factory(1).random(), f"{factory} was reseeded"
+
+
+def test_cached_hostname_is_discarded(write_page, monkeypatch):
+    platform.node()
+    name = os.uname_result(("Linux", "worker", "1", "1", "x86_64"))
+    with monkeypatch.context() as patches:
+        patches.setattr(platform, "_uname_cache", platform.uname())
+        patches.setattr(os, "uname", lambda: name)
+        reseed_generators()
+        assert platform.node() == "worker"
 
 
 def test_exempting_another_type_is_an_error():

@@ -1,6 +1,7 @@
 import importlib
 import sys
 import uuid
+from decimal import Decimal
 
 import pytest
 
@@ -91,6 +92,10 @@ def test_only_the_last_execution_commits(app, worker):
         ({"padding_length": 6 * 2**20}, "the response has"),
         ({"context_index": 0}, "not running"),
         ({"entries": [1], "httpMethod": "POST", "status": 500}, "status 500"),
+        ({"entries": [1], "requestContext": {"elb": {}}, "status": "500 Error"}, "status 500"),
+        ({"entries": [1], "rawPath": "/", "status": 307}, "status 307"),
+        ({"entries": [{"a\0": 1}]}, "U+0000"),
+        ({"entries": ["\ud83d"]}, "unpaired surrogate"),
     ],
 )
 def test_failure_commits_nothing(worker, event, expected):
@@ -121,3 +126,62 @@ def test_probe_is_marked_and_commits_nothing(app, worker):
 def test_route_commits_by_its_method_and_status(worker, method, body, is_committed, has_error):
     result = worker.invoke_route(f"{method} /payments?a=1", body, request_id="r")
     assert (result.is_committed, result.error is not None) == (is_committed, has_error)
+
+
+def test_amount_keeps_its_digits_in_entries_and_in_the_fingerprint(worker):
+    amount = Decimal("98765432109876.57")
+    result = worker.invoke_handler({"entries": [amount]}, request_id="r")
+    assert Decimal(str(result.entries[0])) == amount
+    result = worker.invoke_handler({"entries": [amount - Decimal("0.01")]}, request_id="r")
+    assert isinstance(result.error, ConflictError)
+
+
+@pytest.fixture
+def write_modules(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def write_sources(**sources):
+        for name, source in sources.items():
+            (tmp_path / f"{name}.py").write_text(source)
+        importlib.invalidate_caches()
+
+    return write_sources
+
+
+@pytest.mark.parametrize(
+    ("members", "is_committed"),
+    [
+        ({"body": "text", "headers": {"a": "é", "b": 1}, "cookies": ["c=1"]}, True),
+        ({"body": {"id": 1}}, False),
+        ({"body": "?", "isBase64Encoded": True}, False),
+        ({"headers": {"a": "1\r\nb: 2"}}, False),
+        ({"multiValueHeaders": {"a b": ["1"]}}, False),
+    ],
+)
+def test_route_commits_only_a_response_that_http_can_carry(write_modules, members, is_committed):
+    write_modules(mirror="import json\ndef handler(event, _): return json.loads(event['body'])")
+    with Worker("mirror.handler") as worker:
+        result = worker.invoke_route("POST /", {"statusCode": 200, **members})
+    assert result.is_committed == is_committed
+
+
+def test_route_event_has_no_reserved_header(write_modules):
+    write_modules(header_names="def handler(event, _): return sorted(event['headers'])")
+    headers = dict.fromkeys(["Authorization", "Clonesafe-Probe", "X-Merchant"], "value")
+    with Worker("header_names.handler") as worker:
+        assert worker.invoke_route("GET /", headers=headers).response == ["host", "x-merchant"]
+
+
+def test_hook_of_a_shared_module_runs_for_each_handler_that_imports_it(write_modules):
+    handler = "from acquirer import keys\ndef handler(*_): return keys"
+    write_modules(
+        acquirer="import clonesafe\nkeys = []\n@clonesafe.register_after_restore\n"
+        "def read_key(): keys.append(clonesafe.get_secret('KEY').expose_secret())",
+        payments=handler,
+        refunds=handler,
+        unrelated="def handler(*_): pass",
+    )
+    for name, secrets in [("payments", {"KEY": "a"}), ("unrelated", {}), ("refunds", {"KEY": "b"})]:
+        with Worker(f"{name}.handler", secrets=secrets) as worker:
+            response = worker.invoke_handler({}).response
+    assert response == ["a", "b"]

@@ -133,7 +133,16 @@ pub(crate) fn serve_invocations<Input: DeserializeOwned, Output: Serialize>(
         };
         accept_credential(&event);
         let context = Context::parse(&event)?;
+        let process_id = std::process::id();
         let outcome = call_handler(event.get_body(), |input| handler(input, &context));
+        // A forked child that returns from the handler must not answer in its parent's place.
+        if std::process::id() != process_id {
+            // SAFETY: `_exit` has no precondition. It runs no destructor of the parent's state.
+            #[allow(unsafe_code)]
+            unsafe {
+                libc::_exit(i32::from(outcome.is_err()))
+            };
+        }
         let resource = format!("invocation/{}", context.execution_id);
         let delivery = match &outcome {
             Ok(body) => {

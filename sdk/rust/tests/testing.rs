@@ -45,6 +45,7 @@ fn handle_request(state: &mut State, input: Value, context: &Context) -> Result<
     assert!(input["panics"].is_null());
     Ok(json!({
         "id": generate_id()?,
+        "statusCode": input["status"],
         "generations": [state.hook_generations[0], state.hook_generations[1], get_identity()?.generation],
         "secret": get_secret(input["secret"].as_str().unwrap_or("KEY"))?.expose_secret(),
         "padding": "x".repeat(input["padding_length"].as_u64().unwrap_or_default().try_into()?),
@@ -89,6 +90,11 @@ fn failure_commits_nothing() -> Result<(), Error> {
         (json!({"entries": [1], "panics": true}), "panicked"),
         (json!({"entries": vec![0; 1001]}), "1000 entries"),
         (json!({"entries": ["x".repeat(1 << 20)]}), "1048576 bytes"),
+        (json!({"entries": [{"a": "\0"}]}), "U+0000"),
+        (
+            json!({"entries": [1], "rawPath": "/", "status": 404}),
+            "status 404",
+        ),
         (json!({"call_count": 101}), "100 messages"),
         (json!({"padding_length": 6 << 20}), "the response has"),
     ] {
@@ -158,4 +164,18 @@ fn concurrent_workers_keep_their_generations_and_secrets() -> Result<(), Error> 
     let [first, second] = threads.map(|thread| thread.join().expect("the thread does not panic"));
     assert_ne!(first?, second?);
     Ok(())
+}
+
+/// `json!` has replaced the float with `null` before the SDK gets the entry.
+#[test]
+#[should_panic(expected = "NaN was committed")]
+fn known_issue_nan_in_the_json_macro_commits_nothing() {
+    let stage_rate = |state: &mut State, _: Value, context: &Context| {
+        Ok((state.ledger).stage_entries(context, &[json!({"rate": f64::NAN})])?)
+    };
+    let mut worker =
+        Worker::start_function(create_function, stage_rate, &[]).expect("the hooks succeed");
+    let result =
+        (worker.invoke_handler(&json!({}), Attempt::new("r"))).expect("the payload is JSON");
+    assert!(!result.is_committed, "NaN was committed: {result:?}");
 }

@@ -21,6 +21,9 @@ def spin():
 if kind == "child" and os.fork() == 0:
     libc.prctl(15, b"sleeper")
     time.sleep(1000)
+elif kind == "failed_child":
+    child_pid = os.fork() or os._exit(3)
+    os.waitid(os.P_PID, child_pid, os.WEXITED | os.WNOWAIT)
 elif kind == "running_thread":
     threading.Thread(target=spin).start()
 elif kind == "lock":

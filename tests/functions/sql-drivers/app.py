@@ -136,6 +136,9 @@ def pay_with_django(name: str, finish: Finish, alias: str = "default") -> None:
 
 async def pay_with_asyncpg(name: str, finish: Finish) -> None:
     async with asyncpg_pool.acquire() as connection, connection.transaction():
+        # The driver looks these types up on their first use.
+        row = await connection.fetchrow("SELECT 'paid'::payment_state, $1::integer[]", [1, 2])
+        assert tuple(row) == ("paid", [1, 2])
         balance = await connection.fetchval(LOCK_SQL)
         await connection.execute(INSERT_SQL % "$1", name)
         with suppress(asyncpg.UniqueViolationError):

@@ -3,10 +3,14 @@
 A step is [connection, method, arguments...].
 """
 
+import json
+import os
 import socket
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
+
+from clonesafe import register_after_restore
 
 
 def encode_message(tag: bytes, body: bytes = b"") -> bytes:
@@ -97,6 +101,19 @@ class Connection:
             connection.sendall(encode_message(b"", b"\x04\xd2\x16\x2e" + self.cancel_key))
             connection.recv(1)
 
+    def cancel_with_query(self, name: str, is_parameter: bool) -> str:
+        """Cancels the statement of the connection `name` as Knex does."""
+        pid = str(int.from_bytes(connections[name].cancel_key[:4], "big"))
+        if not is_parameter:
+            return self.query(f"SELECT pg_catalog.pg_cancel_backend({pid})")
+        parse = ["parse", "", "SELECT pg_cancel_backend($1);"]
+        return self.exchange(
+            parse, ["bind", "", "", [pid], []], ["describe", ""], ["execute", "", 0]
+        )
+
+    def log(self, text: str) -> None:
+        print(text, flush=True)
+
     def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
 
@@ -122,8 +139,19 @@ def run_step(step: list[Any]) -> Any:
     return getattr(connections[name], method)(*arguments)
 
 
+# Each variable has a JSON array of steps, which run during initialization or in a restore hook.
+setup_results = [run_step(step) for step in json.loads(os.environ.get("INITIAL_STEPS", "[]"))]
+
+
+@register_after_restore
+def run_hook_steps() -> None:
+    if steps := os.environ.get("HOOK_STEPS"):
+        setup_results.extend(map(run_step, json.loads(steps)))
+        print("hook results:", setup_results, flush=True)
+
+
 def handler(event: dict[str, Any], context: Any) -> list[Any]:
-    results = [run_step(step) for step in event["steps"]]
+    results = setup_results + [run_step(step) for step in event["steps"]]
     if event.get("raises"):
         raise ValueError(results)
     return results

@@ -245,6 +245,18 @@ fn rolling_upgrade_from_the_released_version_fails_no_request_under_load() {
     );
 }
 
+#[test]
+fn rolling_upgrade_from_the_last_release_fails_no_request_under_load() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/last-release");
+    let released_options: [&str; 2] = [
+        &format!("--program={directory}/clonesafe"),
+        &format!("--source-directory={directory}"),
+    ];
+    assert_rolling_restart_fails_no_request(
+        &[&SHARED_MACHINE_LOAD[..], &released_options].concat(),
+    );
+}
+
 /// Returns whether each round changed the primary, and whether a gateway excluded `host-0`.
 fn route_around_faults(defects: &str, rounds: &[&str]) -> ([bool; 2], String) {
     let (has_passed, output) = run_with_faults(defects, rounds);
@@ -313,7 +325,7 @@ fn catches_lost_stale_and_repeated_writes_to_a_functions_tables() {
     let exempt_sql_function = |condition: &str, operator| {
         let replacement =
             format!("({condition} {operator} (function_names[index] = 'history-sql'))");
-        format_routine_mutation("commit_requests_v3", condition, &replacement)
+        format_routine_mutation("commit_requests_v4", condition, &replacement)
     };
     let script = [
         "ALTER TABLE fn_history_sql.executions SET UNLOGGED;".to_owned(),

@@ -255,3 +255,83 @@ async fn replicated_cluster_is_moved_and_then_restored_from_a_base_backup() {
         "an event ID was used again"
     );
 }
+
+#[tokio::test]
+async fn trial_with_a_link_to_its_originals_files_is_refused() {
+    let builder = Cluster::create_builder().set_host_count(0);
+    let mut cluster = builder.start_cluster().await;
+    // The database account cannot enter the cluster's directory.
+    let disk = tempfile::tempdir().unwrap();
+    let location = disk.path().display();
+    run_script(
+        &cluster,
+        &format!("chown --reference data/postgres/data {location}"),
+    )
+    .await;
+    let client = cluster.connect_database().await;
+    for statement in [
+        &format!("CREATE TABLESPACE second LOCATION '{location}'"),
+        "CREATE TABLE payments TABLESPACE second AS SELECT generate_series(1, 1000)",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    cluster.stop_nodes();
+    let relink = format!(
+        "cp -a {location} trial/postgres/disk; ln -sfn ../../disk trial/postgres/data/pg_tblspc/*"
+    );
+    for change in [
+        "true".to_owned(),
+        format!("{relink}; echo 16384 {location} > trial/postgres/data/tablespace_map"),
+        format!(
+            "{relink}; rm -r trial/postgres/data/pg_wal; ln -s \"$PWD/data/postgres/data/pg_wal\" trial/postgres/data"
+        ),
+        "rm -r trial/postgres; ln -s \"$PWD/data/postgres\" trial".to_owned(),
+    ] {
+        run_script(
+            &cluster,
+            &format!("rm -rf trial; cp -a data trial; {change}"),
+        )
+        .await;
+        let output = run_clonesafe(&cluster, "restore --data-dir trial --trial").await;
+        output.assert_failure("could overwrite its original's files");
+    }
+    run_script(
+        &cluster,
+        &format!("rm -r trial; cp -a data trial; {relink}"),
+    )
+    .await;
+    restore_to_printed_end(&cluster, "--data-dir trial --trial").await;
+}
+
+#[tokio::test]
+async fn copy_that_is_written_over_later_files_is_refused() {
+    let builder = Cluster::create_builder().set_host_count(0);
+    let mut cluster = builder.start_cluster().await;
+    let statement = "CREATE TABLE payments WITH (autovacuum_enabled = false) AS SELECT generate_series(1, 1000)";
+    cluster
+        .connect_database()
+        .await
+        .batch_execute(statement)
+        .await
+        .unwrap();
+    cluster.stop_nodes();
+    run_script(&cluster, "cp -a data copy").await;
+    cluster.restart_nodes().await;
+    cluster
+        .connect_database()
+        .await
+        .batch_execute("VACUUM payments")
+        .await
+        .unwrap();
+    cluster.stop_nodes();
+    // The data of release 0.3.0 has no start file.
+    run_script(
+        &cluster,
+        "cp -aT copy data; rm data/postgres/data/clonesafe_start_*",
+    )
+    .await;
+    for arguments in ["accept-move data", "restore --data-dir data --live"] {
+        let output = run_clonesafe(&cluster, arguments).await;
+        output.assert_failure("did not exist at the shutdown");
+    }
+}

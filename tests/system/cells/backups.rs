@@ -11,13 +11,13 @@ use super::{
 use crate::backups::{back_up_url, restore_to_printed_end, run_clonesafe, run_script};
 use crate::harness::{Cluster, run_command};
 
-async fn back_up_cell(cluster: &Cluster, cell_index: usize) {
+pub async fn back_up_cell(cluster: &Cluster, cell_index: usize) {
     let url = &cluster.read_cluster_file().cell_database_urls[cell_index];
     back_up_url(cluster, url, "backup").await;
 }
 
 /// `directory` has the cell's `postgres`.
-async fn restore_cell(cluster: &mut Cluster, directory: &str) {
+pub async fn restore_cell(cluster: &mut Cluster, directory: &str) {
     cluster.stop_nodes();
     run_script(
         cluster,

@@ -1,11 +1,13 @@
 //! Clusters with several cells.
 
-mod backups;
+pub mod backups;
+mod catalog_copies;
 mod commands;
 mod formation;
 mod http_routes;
 mod outages;
 mod requests;
+mod restores;
 
 use std::path::PathBuf;
 

@@ -72,7 +72,9 @@ pub fn create_command() -> Command {
 pub enum Binary {
     #[default]
     Current,
-    /// The last released version, 0.2.0.
+    /// Version 0.3.0.
+    LastRelease,
+    /// Version 0.2.0.
     Released,
     /// Version 0.1.0.
     FirstRelease,
@@ -83,6 +85,7 @@ impl Binary {
     pub fn find_source_path(self, path: &str) -> PathBuf {
         let directory = match self {
             Self::Current => "",
+            Self::LastRelease => "target/last-release",
             Self::Released => "target/released",
             Self::FirstRelease => "target/first-release",
         };
@@ -118,6 +121,7 @@ impl Binary {
     pub fn create_command(self) -> Command {
         match self {
             Self::Current => create_command(),
+            Self::LastRelease => create_setpriv_command(&[], &self.find_source_path("clonesafe")),
             Self::Released | Self::FirstRelease => {
                 let mut command = create_setpriv_command(&[], &self.find_source_path("clonesafe"));
                 // Its default is in its own source tree.

@@ -1,6 +1,7 @@
 //! HTTP routes, through real frameworks and their Lambda adapters.
 
 mod payments;
+mod reads;
 mod requests;
 mod responses;
 

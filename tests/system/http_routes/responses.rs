@@ -64,6 +64,19 @@ async fn handler_controls_the_response_but_not_the_gateways_headers() {
     let invalid = "Function.InvalidHttpResponse";
     let cases = [
         (json!({"id": 1}), 200, true, r#"{"id":1}"#),
+        (json!({"status": "400"}), 200, true, r#"{"status":"400"}"#),
+        (
+            json!({"statusCode": 307, "body": "moved"}),
+            307,
+            false,
+            "moved",
+        ),
+        (
+            json!({"statusCode": 201, "headers": {"a": "Müller"}}),
+            201,
+            true,
+            "",
+        ),
         (json!({"statusCode": 204, "body": "dropped"}), 204, true, ""),
         (
             json!({"statusCode": 402, "body": "declined"}),

@@ -5,7 +5,7 @@ use clonesafe_protocol::feed::FeedPage;
 use super::*;
 use crate::backups::{back_up_database, install_backup, restore_to_printed_end};
 
-async fn send_read(cluster: &Cluster, query: &str) -> Response {
+pub(super) async fn send_read(cluster: &Cluster, query: &str) -> Response {
     let request = (cluster.get_client())
         .build_request(Method::GET, &format!("/v1/functions/void/feed?{query}"));
     Response::send_request(request).await.unwrap()
@@ -98,6 +98,9 @@ async fn feed_has_whole_requests_until_they_expire() {
     );
     assert_eq!(summarize_page(&page), ["7 d/0"]);
     assert_eq!(summarize_page(&read_page(&cluster, "").await), ["7 d/0"]);
+    // More entries have expired than the page holds.
+    let page = read_page(&cluster, "limit=2").await;
+    assert_eq!(summarize_page(&page), ["7 d/0"]);
 }
 
 /// Stops the commit of `request_id` after all of its statements, until the returned session ends.

@@ -1,11 +1,14 @@
 //! Events, staged calls and the ledger feed.
 
+mod cancellations;
 mod cells;
 mod events;
 mod feed;
 mod operations;
+mod outages;
 mod sdks;
 mod staging;
+mod verdicts;
 
 use clonesafe_protocol::messages::MessageStatus;
 use reqwest::Method;
@@ -100,14 +103,23 @@ async fn execute_script(cluster: &Cluster, script: &str) {
 }
 
 /// Keeps gateways from claiming staged messages.
-async fn hold_outbox(cluster: &Cluster) {
-    let script = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+const HOLD_OUTBOX_SQL: &str = "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
         CREATE TRIGGER skip_claim BEFORE UPDATE ON clonesafe.outbox FOR EACH ROW EXECUTE FUNCTION skip_row()";
-    execute_script(cluster, script).await;
+
+async fn hold_outbox(cluster: &Cluster) {
+    execute_script(cluster, HOLD_OUTBOX_SQL).await;
 }
 
 async fn release_outbox(cluster: &Cluster) {
     execute_script(cluster, "DROP FUNCTION skip_row CASCADE").await;
+}
+
+async fn wait_for_count(cluster: &Cluster, source: &str, expected_count: i64) {
+    let query = format!("SELECT count(*) FROM clonesafe.{source}");
+    wait_until(&format!("{source} has {expected_count} rows"), async || {
+        cluster.query_count(&query).await == expected_count
+    })
+    .await;
 }
 
 async fn wait_until_outbox_is_empty(cluster: &Cluster) {
@@ -167,11 +179,13 @@ fn release_handlers(cluster: &Cluster) {
     }
 }
 
+const RETENTION_SQL: &str =
+    "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
+        SELECT setval('clonesafe.retention_clock', clonesafe.get_retention_tick() + 8 * 86400)";
+
 /// Expires every stored request ID.
 async fn pass_retention_period(cluster: &Cluster) {
-    let script = "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention_clock'), 0);
-        SELECT setval('clonesafe.retention_clock', clonesafe.get_retention_tick() + 8 * 86400)";
-    execute_script(cluster, script).await;
+    execute_script(cluster, RETENTION_SQL).await;
     wait_until("the requests expire", async || {
         cluster.count_committed_requests().await == 0
     })

@@ -135,6 +135,54 @@ async fn revocation_drops_the_bytes_of_an_ended_worker() {
 }
 
 #[tokio::test]
+async fn revocation_drops_the_queued_bytes_of_a_closed_connection() {
+    let cluster = Cluster::start_default().await;
+    let listener = deploy_paced_function(&cluster, "idle_timeout = '1h'", 500).await;
+    // This exceeds the destination's receive buffer, and fits into the host's send buffer.
+    let byte_count = 500_000;
+    let payload = json!({"action": "close", "byte_count": byte_count});
+    let response = invoke_function(&cluster, "client", payload).await;
+    assert!(response.is_acknowledged(), "{response:?}");
+    let (stream, _) = listener.accept().await.unwrap();
+    (cluster.run_client(&["revoke", "client", "1"]).await).assert_success();
+    let upload = Upload { stream, byte_count };
+    assert_eq!(upload.read_after_stall().await, (false, RESET));
+}
+
+#[tokio::test]
+async fn revocation_resets_and_refuses_the_connections_of_a_running_handler() {
+    revoke_running_handler(false).await;
+}
+
+#[tokio::test]
+async fn revocation_reaches_the_handler_of_a_version_that_the_host_has_dropped() {
+    revoke_running_handler(true).await;
+}
+
+async fn revoke_running_handler(is_superseded: bool) {
+    let cluster = Cluster::start_default().await;
+    let listener = deploy_paced_function(&cluster, "", 500).await;
+    let payload = json!({"action": "reconnect"});
+    let invoke = (cluster.get_client()).invoke_function("client", "request", payload);
+    let revoke = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        if is_superseded {
+            deploy_paced_function(&cluster, "", 500).await;
+            let is_dropped = async || cluster.read_log("host-0").contains("dropped an image");
+            wait_until("the host has dropped version 1", is_dropped).await;
+        }
+        (cluster.run_client(&["revoke", "client", "1"]).await).assert_success();
+        let result = stream.read_u8().await.map(drop);
+        assert_eq!(result.map_err(|error| error.kind()), RESET);
+        wait_until("the second connection is refused", async || {
+            (cluster.read_log("host-0")).contains("ConnectionRefusedError")
+        })
+        .await;
+    };
+    tokio::join!(invoke, revoke);
+}
+
+#[tokio::test]
 async fn lease_expiry_drops_the_bytes_of_an_ended_worker() {
     let (cluster, upload) = start_upload(SINGLE_USE, &[]).await;
     super::pause_host_until_its_lease_expires(&cluster).await;

@@ -26,6 +26,17 @@ def handler(event, context):
             with socket.create_connection(("api.example.test", 80)) as connection:
                 assert connection.recv(1) == b"!"
         return None
+    if event["action"] == "close":
+        with socket.create_connection(("api.example.test", 80)) as connection:
+            connection.sendall(bytes(event["byte_count"]))
+        return None
+    if event["action"] == "reconnect":
+        for _ in range(2):
+            try:
+                socket.create_connection(("api.example.test", 80)).recv(1)
+            except OSError as error:
+                print(type(error).__name__, flush=True)
+        return None
     if event["action"] == "notify":
         for _ in range(event["count"]):
             with socket.create_connection(("api.example.test", 80)) as connection:
@@ -95,7 +106,8 @@ pub async fn start_paced_function(settings: &str, rate: u32) -> (Cluster, TcpLis
 }
 
 pub async fn deploy_paced_function(cluster: &Cluster, settings: &str, rate: u32) -> TcpListener {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // Other tests' nodes keep calling the ports of ended nodes on 127.0.0.1.
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
     let settings = format!(
         "handler_timeout = '60s'\nclone_check.enabled = false\n{settings}\n[[outbound]]\n\
          destination = 'api.example.test:80'\nconnect_to = '{}'\nconnections_per_second = {rate}",

@@ -187,7 +187,7 @@ async fn values_repeat_without_the_index() {
     deploy_refunds(&cluster).await;
     let mutation = mutate_routine(
         &cluster,
-        "commit_requests_v3",
+        "commit_requests_v4",
         "cardinality(value_items) > 0",
         "false",
     );

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use serde_json::json;
 
-use super::{CLONE_COUNT, assert_slots_were_reused};
+use super::{CLONE_COUNT, assert_slots_were_reused, try_deploy_files};
 use crate::harness::{CARD_NUMBER, Cluster, wait_for_value, wait_until};
 
 /// `new Random(1).nextInt()`, which the function exempts from reseeding.
@@ -80,6 +80,7 @@ async fn hooks_run_in_order_and_a_default_pool_commits_only_successes() {
             "function_name": name,
             "has_time_left": true,
             "secret": "key-1",
+            "pool_size": 10,
             "row_count": 1,
             "text": text,
         });
@@ -142,4 +143,29 @@ async fn built_jar_runs_and_a_collection_does_not_copy_the_image() {
         .get_client()
         .invoke_until_acknowledged("heap", "collect", "{}");
     assert_eq!(response.await.parse_json(), 1 << 20);
+}
+
+#[tokio::test]
+async fn generator_of_a_loader_thread_is_not_reseeded_during_initialization() {
+    let source = r#"import java.util.*;
+    public class Main {
+        volatile Integer value;
+        public Main() {
+            Random random = new Random(1);
+            new Thread(() -> {
+                // The runtime installs this handler after its warm-up. The thread stays runnable,
+                // so the checkpoint waits for it.
+                while (Thread.getDefaultUncaughtExceptionHandler() == null) {}
+                value = random.nextInt();
+            }).start();
+        }
+        public int handleRequest() {
+            return value;
+        }
+    }"#;
+    let cluster = Cluster::start_default().await;
+    let settings = "runtime = 'java'\nhandler = 'Main'\nclone_check.enabled = false";
+    (try_deploy_files(&cluster, settings, &[("Main.java", source)]).await).assert_success();
+    let response = (cluster.get_client()).invoke_until_acknowledged("inline", "request", "{}");
+    assert_eq!(response.await.body, EXEMPT_VALUE);
 }

@@ -2,10 +2,14 @@
 
 mod go;
 mod java;
+mod libraries;
 mod node;
 mod node_generators;
+mod node_late_work;
+mod node_results;
 mod outcomes;
 mod refusals;
+mod stored_contexts;
 
 use std::fs;
 

@@ -4,6 +4,7 @@ use serde_json::json;
 
 use super::try_deploy_files;
 use crate::harness::{CARD_NUMBER, Cluster, wait_for_value};
+use crate::http_routes::send_until_answered;
 
 const NAME: &str = "node-sdk";
 const FUNCTION_DIRECTORY: &str = "tests/functions/node-sdk";
@@ -94,4 +95,39 @@ async fn result_of_a_callback_waits_for_an_empty_event_loop() {
         .get_client()
         .invoke_until_acknowledged("inline", "request", "{}");
     assert_eq!(response.await.parse_json(), json!([9]));
+}
+
+#[tokio::test]
+async fn value_that_parsing_has_changed_does_not_commit() {
+    let cluster = Cluster::start_default().await;
+    let source = "exports.handler = async (event, context) => {
+        require('clonesafe').stageEntries(context, [event.entry ?? 0, -event.negated || 0]);
+        return event.body ? JSON.stringify(JSON.parse(event.body)) : event.result;
+    };";
+    let settings = "runtime = 'node'\nhandler = 'index.handler'";
+    (try_deploy_files(&cluster, settings, &[("index.cjs", source)]).await).assert_success();
+    let cases: [(&[u8], bool); 7] = [
+        (b"{\"entry\": \"M\xfcller\"}", false),
+        (br#"{"entry": 4111111111111111113}"#, false),
+        (br#"{"negated": 9007199254740993}"#, false),
+        (br#"{"result": 4111111111111111113}"#, false),
+        (br#"{"body": "[4111111111111111113]"}"#, false),
+        (
+            br#"{"entry": "4111111111111111113", "result": 9007199254740991}"#,
+            true,
+        ),
+        (br#"{"unused": 4111111111111111113}"#, true),
+    ];
+    for (index, (payload, is_committed)) in cases.into_iter().enumerate() {
+        let path = "/2015-03-31/functions/inline/invocations";
+        let request = (cluster.get_client()).build_request(reqwest::Method::POST, path);
+        let response =
+            send_until_answered(request.header("idempotency-key", index).body(payload)).await;
+        assert_eq!(
+            response.is_acknowledged(),
+            is_committed,
+            "{index}: {response:?}"
+        );
+    }
+    assert_eq!(cluster.count_ledger_entries().await, 4);
 }

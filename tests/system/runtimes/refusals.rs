@@ -1,7 +1,7 @@
 //! What `deploy` refuses under the Java and Node runtimes.
 
 use super::try_deploy_files;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, find_repository_path};
 
 const POWERTOOLS_REMEDY: &str = "key as Idempotency-Key";
 
@@ -49,4 +49,29 @@ async fn sdk_accepts_no_runtime_but_its_own() {
         ("lua.c", "void lua_newstate(void) {}"),
     ];
     (try_deploy_files(&cluster, settings, &files).await).assert_failure("contains the Lua runtime");
+}
+
+#[tokio::test]
+async fn hook_is_refused_under_a_command_that_would_not_run_it() {
+    let cluster = Cluster::start_default().await;
+    let sdk = find_repository_path("sdk").display().to_string();
+    let source = format!("require('{sdk}/node').registerAfterRestore(() => {{}})");
+    let settings =
+        format!("command = ['node', 'client.js']\ninclude = ['{sdk}/node']\nreseeds_itself = true");
+    (try_deploy_files(&cluster, &settings, &[("client.js", &source)]).await)
+        .assert_failure("would never run");
+
+    let source = r#"public class Main {
+        public Main() throws Exception {
+            var location = clonesafe.Hook.class.getProtectionDomain().getCodeSource().getLocation();
+            var loader = new java.net.URLClassLoader(new java.net.URL[] {location}, null);
+            Class<?> hookType = loader.loadClass("clonesafe.Hook");
+            Object hook = java.lang.reflect.Proxy.newProxyInstance(loader, new Class<?>[] {hookType}, (a, b, c) -> null);
+            loader.loadClass("clonesafe.Clonesafe").getMethod("registerAfterRestore", hookType).invoke(null, hook);
+        }
+        public void handleRequest() {}
+    }"#;
+    let settings = "runtime = 'java'\nhandler = 'Main'";
+    (try_deploy_files(&cluster, settings, &[("Main.java", source)]).await)
+        .assert_failure("would never run");
 }

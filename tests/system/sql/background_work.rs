@@ -155,12 +155,12 @@ async fn check_next_request(cluster: &Cluster, payload: Value) -> bool {
     !next.is_cold_start()
 }
 
-/// For work that the runtime does not report: it writes later only if its own handler has committed.
+/// For work that the runtime does not report. Only the second check fails, and with its own message.
 async fn check_unreported_work(options: FunctionOptions<'_>, kind: &str) {
     let cluster = start_cluster_with_options(options).await;
     check_next_request(&cluster, json!({"starts": kind, "raises": true})).await;
     let (_, has_written) = send_request_pair(&cluster, &json!({"starts": kind})).await;
-    assert!(has_written, "the work of a committed handler did not run");
+    assert!(!has_written, "a committed handler's work has written later");
 }
 
 #[tokio::test]

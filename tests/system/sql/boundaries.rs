@@ -88,3 +88,21 @@ async fn insert_is_acknowledged_only_with_its_sync() {
         assert!(items.is_empty(), "a failed request has committed {items:?}");
     }
 }
+
+#[tokio::test]
+async fn partial_bind_of_a_statement_from_the_image_fails_the_response() {
+    let cluster = Cluster::start_default().await;
+    let parse = json!(["parse", "insert", "INSERT INTO items VALUES ($1)"]);
+    deploy_with_steps(
+        &cluster,
+        "INITIAL_STEPS",
+        json!([["image", "exchange", parse]]),
+    )
+    .await;
+    let steps = json!([[
+        "image",
+        "send",
+        ["truncate", ["bind", "", "insert", ["a"], []]]
+    ]]);
+    assert_program_fails(&cluster, steps, "wait for the result of each statement").await;
+}

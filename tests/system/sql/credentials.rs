@@ -22,9 +22,14 @@ async fn role_credentials_are_encrypted_and_follow_a_key_rotation() {
     output.assert_success();
     assert_eq!(count_exposed_rows(&cluster, 2).await, 0);
 
-    let script = "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
-        WHERE application_name = 'clonesafe-sql'";
+    // With a timeout, the server polls each PID, and fails if another user's process has reused one.
+    let script =
+        "CREATE TABLE public.old_backends AS SELECT pid, backend_start FROM pg_stat_activity
+            WHERE application_name = 'clonesafe-sql';
+        SELECT pg_terminate_backend(pid) FROM public.old_backends";
     execute_script(&cluster, script).await;
+    let is_old = "(pid, backend_start) IN (TABLE public.old_backends)";
+    wait_for_backends(&cluster, is_old, |count| count == 0).await;
     run_steps(&cluster, json!([insert_item("a")])).await;
     assert_eq!(take_items(&cluster).await, ["a"]);
 }

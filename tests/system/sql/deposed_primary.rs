@@ -1,5 +1,6 @@
-//! A handler's error that rests on reads from a primary that has lost its standbys.
+//! Answers that rest on reads from a primary that has lost its standbys.
 
+use super::programs::*;
 use super::*;
 
 /// Takes the standbys away while the handler waits in a query, after which it raises.
@@ -67,6 +68,39 @@ async fn error_after_reads_on_a_deposed_primary_is_not_final() {
         fail_handler_without_standbys(&cluster)
             .await
             .is_function_error()
+    })
+    .await;
+}
+
+/// Returns whether a hook has got the result of a query that ran after the standbys were lost.
+async fn is_hook_answered_without_standbys(cluster: &Cluster) -> bool {
+    let (request_id, payload) = (create_request_id(), json!({"steps": []}));
+    let client = cluster.get_client();
+    let invoke = async || {
+        client
+            .invoke_function(PROGRAM_FUNCTION, &request_id, &payload)
+            .await
+    };
+    send_without_standbys(cluster, invoke).await;
+    let output = cluster.run_client(&["logs", PROGRAM_FUNCTION]).await;
+    output.stdout.contains("absent")
+}
+
+#[tokio::test]
+async fn hook_gets_no_rows_from_a_deposed_primary() {
+    let mut cluster = Cluster::start_default().await;
+    let query = "SELECT pg_advisory_xact_lock(1); SHOW synchronous_standby_names";
+    let steps = format!("--env=HOOK_STEPS={}", json!([["a", "query", query]]));
+    let options = [&steps, "--max-invocations-per-worker=1"];
+    cluster.deploy_directory(PROGRAM_DIRECTORY, &options).await;
+    assert!(
+        !is_hook_answered_without_standbys(&cluster).await,
+        "the hook has read a deposed primary"
+    );
+
+    restart_with_faults(&mut cluster, &["trust_lookup_miss"]).await;
+    wait_until("the negative control answers the hook", async || {
+        is_hook_answered_without_standbys(&cluster).await
     })
     .await;
 }

@@ -115,6 +115,8 @@ async fn session_setting_in_any_kind_of_source_is_found_after_a_migration() {
         "PERFORM set_config('app.flag', '', true), set_config('app.flag', 'x', false)",
         "PERFORM set_config('app.flag', 'x', random() > 1)",
         "EXECUTE format('SET %I = 1', 'app.flag')",
+        "EXECUTE (SELECT coalesce(min(name), '') FROM items)",
+        "EXECUTE format('SET app.%1$I = %2$L', 'flag', 'x')",
     ] {
         let definition = format!("() RETURNS void LANGUAGE plpgsql AS $$BEGIN {command}; END$$");
         cases.push(("FUNCTION", definition, "SELECT added()"));
@@ -145,4 +147,36 @@ async fn routine_cannot_remove_a_setting_of_the_handshake() {
     comparison
         .assert_programs_fail(&programs, Refusal::ResetSetting)
         .await;
+}
+
+#[tokio::test]
+async fn worker_whose_connection_may_have_a_setting_of_a_routine_is_not_reused() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script = format!("SET ROLE fn_sql_programs; {SESSION_ROUTINES_SQL}");
+    execute_script(&cluster, &script).await;
+    let call = json!(["a", "query", "SELECT set_tenant('x')"]);
+    // The host keeps the result of the probe's scan for 1 s.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    for (steps, is_reused) in [
+        (json!([call]), false),
+        (json!([call, ["a", "close"]]), true),
+    ] {
+        run_program(&cluster, steps.clone()).await;
+        let next = invoke_program(&cluster, &json!([])).await;
+        assert_eq!(
+            !next.is_cold_start(),
+            is_reused,
+            "wrong worker after {steps}"
+        );
+    }
+}
+
+/// PostgreSQL shows neither the scope of a value nor the names of custom settings.
+#[tokio::test]
+#[should_panic(expected = "the results differ")]
+async fn known_issue_session_setting_that_no_source_shows_ends_with_its_block() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let mut comparison = Comparison::new(&cluster, DYNAMIC_ROUTINES_SQL).await;
+    let programs = ["a SELECT run_text('SET app.tenant = 1')\na SELECT get_tenant()"];
+    comparison.assert_programs_match(&programs).await;
 }

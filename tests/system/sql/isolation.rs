@@ -151,13 +151,18 @@ async fn pipelined_and_cancelled_statements_of_a_failed_invocation_never_commit(
 async fn function_reaches_neither_the_runner_nor_the_next_worker() {
     let mut cluster = start_cluster(Cluster::create_builder()).await;
     execute_script(&cluster, SCHEMA_GRANT_SQL).await;
-    restart_with_faults(&mut cluster, &["skip_sql_parsing"]).await;
+    restart_with_faults(
+        &mut cluster,
+        &["skip_sql_parsing", "skip_sql_last_block_check"],
+    )
+    .await;
     check_privileges(&cluster).await;
     check_final_statements(&cluster).await;
     assert_eq!(list_inherited_state(&cluster).await, [""; 0]);
     assert_eq!(get_hook_write_result(&cluster).await, "error 25006");
     let fault_names = [
         "skip_sql_parsing",
+        "skip_sql_last_block_check",
         "skip_session_reset",
         "skip_sql_read_only",
     ];

@@ -3,6 +3,7 @@
 mod background_work;
 mod boundaries;
 mod cached_plans;
+mod cancellation;
 mod comparison;
 mod credentials;
 mod default_pools;
@@ -19,7 +20,9 @@ mod locks;
 mod operations;
 mod overlap;
 mod programs;
+mod read_only;
 mod request_lock;
+mod server_failures;
 mod session_state;
 mod transactions;
 mod transient_failures;

@@ -35,6 +35,7 @@ pub(super) enum Refusal {
     SessionSetting,
     ComputedSetting,
     ResetSetting,
+    BackendSignal,
 }
 
 pub(super) const IDLE_BLOCK_MESSAGE: &str = "SQL rule 2: a connection has waited";
@@ -72,6 +73,7 @@ impl Refusal {
                 Self::LateReadOnly,
                 "SQL rule 3: a block has become read-only after a write",
             ),
+            (Self::BackendSignal, "SQL rule 2: pg_cancel_backend"),
             (Self::ResetSetting, "SQL rule 4: a routine has reset"),
             (Self::ComputedSetting, "SQL rule 4: set_config needs"),
         ];
@@ -117,4 +119,12 @@ pub(super) async fn assert_program_fails(cluster: &Cluster, steps: Value, expect
 /// Deletes the committed items, and returns their names in order.
 pub(super) async fn take_program_items(cluster: &Cluster) -> Vec<String> {
     take_schema_items(cluster, "fn_sql_programs").await
+}
+
+/// Each response of this deployment starts with the results of `steps`. `variable` says when they run.
+pub(super) async fn deploy_with_steps(cluster: &Cluster, variable: &str, steps: Value) {
+    let option = format!("--env={variable}={steps}");
+    cluster
+        .deploy_directory(PROGRAM_DIRECTORY, &[&option])
+        .await;
 }

@@ -293,15 +293,139 @@ async fn deferred_trigger_refuses_a_commit_by_the_settings_of_its_block() {
 }
 
 #[tokio::test]
-async fn session_lock_of_the_last_block_ends_with_the_invocation() {
+async fn session_lock_that_a_routine_keeps_is_refused() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;
-    let results = run_program(&cluster, json!([["a", "query", "SELECT take_lock(5)"]])).await;
-    assert_eq!(results, json!(["t"]));
-    let query = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 5";
-    wait_until("the lock is released", async || {
-        cluster.query_count(query).await == 0
+    for text in [
+        "SELECT take_lock(-5)",
+        "DO $$BEGIN PERFORM pg_advisory_lock_shared(1); END$$",
+        "BEGIN; SELECT take_lock(-5); ROLLBACK",
+    ] {
+        let steps = json!([["a", "query", insert_item("a")], ["a", "query", text]]);
+        assert_program_fails(&cluster, steps, "a block has left a session lock").await;
+    }
+    let text =
+        "SELECT pg_try_advisory_xact_lock(-5); SELECT take_lock(-5); SELECT release_lock(-5)";
+    assert_invocations(&cluster, &[json!([[["a", "query", text], "t t t"]])]).await;
+}
+
+#[tokio::test]
+async fn session_lock_of_the_last_block_ends_with_its_connection_or_a_reset() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    for last_step in [
+        json!(["a", "close"]),
+        json!(["a", "query", "SELECT pg_advisory_unlock_all()"]),
+        json!(["a", "query", "DISCARD ALL"]),
+    ] {
+        let steps = json!([["a", "query", "SELECT take_lock(5)"], last_step]);
+        assert_eq!(run_program(&cluster, steps).await[0], "t");
+        let query = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 5";
+        wait_until("the lock is released", async || {
+            cluster.query_count(query).await == 0
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn handshake_has_the_order_and_the_escapes_of_a_server() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let options = r"-c timezone=Asia/Tbilisi --datestyle=German -capp.user=corp\\nino\ b";
+    let query = "SHOW timezone; SHOW datestyle; SELECT current_setting('app.user')";
+    let pairs = json!([
+        [
+            [
+                "a",
+                "connect",
+                "TimeZone",
+                "UTC",
+                "DateStyle",
+                "ISO",
+                "options",
+                options
+            ],
+            ""
+        ],
+        [["a", "query", query], r"UTC ISO, DMY corp\nino b"],
+        [["b", "connect", "options", "-e"], "error 0A000"],
+    ]);
+    assert_invocations(&cluster, &[pairs]).await;
+}
+
+/// The JDBC driver keeps the description of its first execution, even if that fails.
+#[tokio::test]
+async fn description_of_a_failed_execution_is_checked_after_a_migration() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script =
+        "SET ROLE fn_sql_programs; CREATE TABLE fees (id integer UNIQUE, fee integer DEFAULT 50);
+        INSERT INTO fees VALUES (1)";
+    execute_script(&cluster, script).await;
+    let parse = json!([
+        "parse",
+        "insert",
+        "INSERT INTO fees (id) VALUES ($1) RETURNING *"
+    ]);
+    let bind = |id: &str| json!(["bind", "", "insert", [id], []]);
+    let execute = json!(["execute", "", 0]);
+    let steps = json!([
+        ["a", "connect"],
+        ["a", "exchange", parse, bind("1"), ["describe", ""], execute],
+        [
+            "a",
+            "query",
+            "ALTER TABLE fees DROP fee, ADD amount integer"
+        ],
+        ["a", "exchange", bind("2"), execute],
+        ["a", "exchange", bind("3"), ["describe", ""], execute],
+    ]);
+    let results = run_program(&cluster, steps).await;
+    assert_eq!(results, json!(["", "error 23505", "", "error 0A000", "3"]));
+}
+
+#[tokio::test]
+async fn stricter_default_of_the_role_the_database_or_the_server_is_refused() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let steps = json!([["a", "query", insert_item("a")]]);
+    let database = cluster.connect_database().await;
+    let name: String = database
+        .query_one("SELECT current_database()::text", &[])
+        .await
+        .unwrap()
+        .get(0);
+    let database_target = format!("DATABASE {name}");
+    let alter = async |target: &str, action: &str| {
+        database
+            .batch_execute(&format!("ALTER {target} {action}"))
+            .await
+            .unwrap();
+    };
+    let role = "ROLE fn_sql_programs";
+    alter(role, "SET default_transaction_read_only = on").await;
+    run_program(&cluster, json!([["a", "query", "TABLE items"]])).await;
+    for (target, setting, value) in [
+        (role, "default_transaction_read_only", "on"),
+        (role, "default_transaction_isolation", "serializable"),
+        (
+            &database_target,
+            "default_transaction_isolation",
+            "'repeatable read'",
+        ),
+    ] {
+        alter(target, &format!("SET {setting} = {value}")).await;
+        assert_program_fails(&cluster, steps.clone(), setting).await;
+        alter(target, &format!("RESET {setting}")).await;
+    }
+    alter("SYSTEM", "SET default_transaction_isolation = serializable").await;
+    execute_script(&cluster, "SELECT pg_reload_conf()").await;
+    let query = json!([["a", "query", "SHOW transaction_isolation"]]);
+    wait_until("the server's default is refused", async || {
+        invoke_program(&cluster, &query)
+            .await
+            .body
+            .contains("SQL rule 1")
     })
     .await;
+    alter(role, "SET default_transaction_isolation = 'read committed'").await;
+    assert_eq!(run_program(&cluster, query).await[0], "read committed");
 }
 
 /// Returns whether a new statement's parameter has `current_type`. The invocation then changes the type.

@@ -33,6 +33,7 @@ use std::path::{Path, PathBuf};
 
 use clonesafe_sandbox::{
     Context, ExtraAddress, GUEST_ROOT, list_children, list_proc_entries, read_proc_field,
+    read_stat_field,
 };
 
 use self::data_writer::DataWriter;
@@ -162,7 +163,7 @@ pub fn dump_process(target: &DumpTarget, directory: &Path) -> Result<DumpReport,
     Ok(DumpReport {
         other_thread_names,
         memory_bytes: image.data_length,
-        foreign_runtimes: runtimes::find_foreign_runtimes(&modules),
+        foreign_runtimes: runtimes::find_foreign_runtimes(&tracer.memory, &modules),
         generators,
         calibrated_clock_path,
     })
@@ -187,19 +188,29 @@ fn find_first_thread(
 
 /// Refuses children of the process, and its orphans, which the launcher has adopted.
 fn refuse_other_processes(launcher_pid: u32, pid: u32) -> Result<(), CheckpointError> {
-    for other_pid in list_children(launcher_pid)
-        .into_iter()
-        .chain(list_children(pid))
-    {
-        if other_pid != pid && read_thread_state(other_pid).is_some_and(|state| state != 'Z') {
-            let name = read_proc_file(other_pid, "comm").unwrap_or_default();
-            let name = name.trim_end();
-            return Err(CheckpointError::Unsupported(format!(
-                "a child process, {name:?}"
-            )));
-        }
+    let children = list_children(pid);
+    for &other_pid in list_children(launcher_pid).iter().chain(&children) {
+        let reason = match read_thread_state(other_pid) {
+            // In a worker `waitpid` fails with ECHILD, which CPython and Java report as status 0.
+            Some('Z') if children.contains(&other_pid) && has_failed(other_pid) => {
+                ", that has failed and has not been waited for"
+            }
+            Some(state) if state != 'Z' && other_pid != pid => "",
+            _ => continue,
+        };
+        let name = read_proc_file(other_pid, "comm").unwrap_or_default();
+        let name = name.trim_end();
+        return Err(CheckpointError::Unsupported(format!(
+            "a child process, {name:?}{reason}"
+        )));
     }
     Ok(())
+}
+
+fn has_failed(zombie_pid: u32) -> bool {
+    const EXIT_CODE_FIELD: usize = 52;
+    read_proc_file(zombie_pid, "stat")
+        .is_ok_and(|stat| read_stat_field(&stat, EXIT_CODE_FIELD) != Some(0))
 }
 
 fn list_used_files(

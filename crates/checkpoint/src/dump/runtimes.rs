@@ -3,10 +3,13 @@
 //! They have no at-fork handler, and keep their generators in a managed heap or in private
 //! structures. File names prove nothing, because a runtime can be renamed or linked into a program.
 
+use std::fs::File;
+
 use object::{Object, ObjectSymbol};
 
 use super::generators::go::is_supported_program;
-use super::modules::Modules;
+use super::memory_scan::scan_ranges;
+use super::modules::{ModuleIndex, Modules};
 
 /// Each runtime with an ELF section that its compiler emits.
 const RUNTIME_SECTIONS: [(&str, &str); 5] = [
@@ -17,7 +20,7 @@ const RUNTIME_SECTIONS: [(&str, &str); 5] = [
     ("Bun", ".bun"),
 ];
 
-/// Each runtime with a function that it exports for extensions or for its launcher.
+/// Each runtime with a function that it defines for extensions or for its launcher.
 const RUNTIME_SYMBOLS: [(&str, &str); 12] = [
     ("Java", "JVM_CurrentThread"),
     ("JavaScript", "napi_create_object"),
@@ -40,19 +43,44 @@ pub struct ForeignRuntime {
     pub path: String,
 }
 
-pub(super) fn find_foreign_runtimes(modules: &Modules) -> Vec<ForeignRuntime> {
+/// Starts the content of `.go.buildinfo`, and ends with the size of a pointer.
+const GO_BUILD_INFO_HEADER: &[u8] = b"\xff Go buildinf:\x08";
+
+pub(super) fn find_foreign_runtimes(memory: &File, modules: &Modules) -> Vec<ForeignRuntime> {
     let runtimes = modules.list_all_modules().filter_map(|module| {
-        let name = modules.inspect_file(module, |file| {
-            let mut sections = RUNTIME_SECTIONS.iter();
-            let mut symbols = file.dynamic_symbols().filter(ObjectSymbol::is_definition);
-            let find_runtime = |name| RUNTIME_SYMBOLS.iter().find(|runtime| runtime.1 == name);
-            (sections.find(|runtime| file.section_by_name(runtime.1).is_some()))
-                .or_else(|| symbols.find_map(|symbol| find_runtime(symbol.name().ok()?)))
-                .map(|runtime| runtime.0)
-        })?;
+        let has_sections = modules.inspect_file(module, |file| file.sections().next().map(drop));
+        let name = match has_sections {
+            Some(()) => identify_file(modules, module),
+            // The file has been deleted, or stripped of its section headers.
+            None => has_go_build_info(memory, modules, module).then_some("Go"),
+        }?;
         let path = modules.find_path(modules.get_first_area(module).start);
         (name != "Go" || !is_supported_program(modules, module))
             .then_some(ForeignRuntime { name, path })
     });
     runtimes.collect()
+}
+
+fn identify_file(modules: &Modules, module: ModuleIndex) -> Option<&'static str> {
+    modules.inspect_file(module, |file| {
+        let mut sections = RUNTIME_SECTIONS.iter();
+        // A program that links a runtime statically need not export it.
+        let mut symbols =
+            (file.dynamic_symbols().chain(file.symbols())).filter(ObjectSymbol::is_definition);
+        let find_runtime = |name| RUNTIME_SYMBOLS.iter().find(|runtime| runtime.1 == name);
+        (sections.find(|runtime| file.section_by_name(runtime.1).is_some()))
+            .or_else(|| symbols.find_map(|symbol| find_runtime(symbol.name().ok()?)))
+            .map(|runtime| runtime.0)
+    })
+}
+
+fn has_go_build_info(memory: &File, modules: &Modules, module: ModuleIndex) -> bool {
+    let mut has_header = false;
+    let visit = |_, words: [u64; 2]| {
+        has_header |=
+            (words.map(u64::to_le_bytes).as_flattened()).starts_with(GO_BUILD_INFO_HEADER);
+    };
+    // An unreadable range holds no Go runtime.
+    let _ = scan_ranges(memory, modules.list_data_ranges(module), visit);
+    has_header
 }

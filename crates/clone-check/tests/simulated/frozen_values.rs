@@ -128,6 +128,17 @@ fn frozen_part_of_base64_is_found_at_any_alignment() {
 }
 
 #[test]
+fn frozen_part_of_an_array_of_bytes_is_found() {
+    assert_found(
+        "response field /token",
+        |Request { fresh, frozen, .. }| {
+            let token = [generate_bytes(frozen, 8), generate_bytes(fresh, 40)].concat();
+            json!({"token": token})
+        },
+    );
+}
+
+#[test]
 fn ledger_entries_and_errors_are_compared() {
     assert_found("ledger entry field /batch", |request| Output {
         entries: vec![json!({"batch": request.image_seed}).to_string()],

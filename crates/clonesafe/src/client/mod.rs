@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clonesafe_protocol::api::{COMMAND_AGE_HEADER, ErrorBody};
+use clonesafe_protocol::messages::ChangeConfirmation;
 use futures::future::select_ok;
 use reqwest::redirect::Policy;
 use reqwest::{Client, Method, RequestBuilder, Response, Url};
@@ -144,6 +145,17 @@ impl GatewayClient {
             is_applied,
             "the response was a success, but the cluster does not show the change; a proxy may have \
              answered instead of a gateway, or another command has undone the change"
+        );
+        Ok(())
+    }
+
+    /// [`Self::send_request`] for a route whose response is a [`ChangeConfirmation`].
+    pub async fn send_confirmed_change(&self, request: RequestBuilder) -> Result<()> {
+        let confirmation = self.send_request(request).await?.json().await;
+        ensure!(
+            matches!(confirmation, Ok(ChangeConfirmation { is_applied: true })),
+            "the response does not confirm the change, so the outcome is unknown; a proxy or a gateway of \
+             release 0.3.0 has answered, so check the URL and repeat the command"
         );
         Ok(())
     }

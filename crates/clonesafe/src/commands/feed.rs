@@ -43,7 +43,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Enable { name, cluster } => {
             let client = cluster.connect_client().await?;
             client
-                .send_request(client.build_request(Method::PUT, &format_path(&name)))
+                .send_confirmed_change(client.build_request(Method::PUT, &format_path(&name)))
                 .await?;
             print_line!("The feed of {name} is enabled");
             Ok(())

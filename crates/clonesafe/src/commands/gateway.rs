@@ -104,6 +104,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         let node =
             (arguments.service).prepare_member(Role::Gateway, index, database_url, &listeners)?;
         let view = &node.member.view;
+        let store_address = (arguments.service).format_address(store_listener.local_addr()?)?;
         cells.push(CellConfig {
             identity: view.identity.clone(),
             database_url: node.database_url,
@@ -111,6 +112,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ledger: view.connect_service(Service::Ledger, &arguments.ledger)?,
             peers: CellPeers {
                 join_address: (arguments.service).format_address(join_listener.local_addr()?)?,
+                store_address,
                 gateways: view.connect_service(Service::Store, &[])?,
                 leases: view.connect_service(Service::Lease, &[])?,
             },

@@ -61,7 +61,7 @@ pub struct Arguments {
 }
 
 /// The host options that `up` has too.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct WorkerOptions {
     /// The most workers on one host
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_WORKERS)]

@@ -2,8 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use clonesafe_package::FunctionName;
+use clonesafe_protocol::api::JSON_LINES;
 use clonesafe_protocol::diagnostics::LogLine;
 use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
 
 use crate::client::OutputOptions;
 use crate::json_lines::JsonLines;
@@ -33,7 +35,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = options.cluster.connect_client().await?;
     let path = format!("/v1/functions/{function}/logs?lines={lines}&follow={follow}");
     let response = client.send_request(client.build_long_request(Method::GET, &path));
-    let mut stream = JsonLines::new(response.await?);
+    let response = response.await?;
+    // An empty response would otherwise pass for a function without output.
+    ensure!(
+        (response.headers().get(CONTENT_TYPE)).is_some_and(|value| value == JSON_LINES),
+        "the response is not a gateway's; check the URL and any proxy"
+    );
+    let mut stream = JsonLines::new(response);
     let mut is_empty = true;
     let advice = "the gateway stopped sending logs; run the command again";
     while let Some(line) = stream.read_document::<LogLine>().await.context(advice)? {

@@ -94,7 +94,7 @@ pub async fn run_command(command: Command) -> Result<()> {
             let client = cluster.connect_client().await?;
             let path = format!("/v1/functions/{name}/messages/resumptions");
             client
-                .send_request(client.build_request(Method::POST, &path))
+                .send_confirmed_change(client.build_request(Method::POST, &path))
                 .await?;
             print_line!("The messages of {name} are not suspended");
         }
@@ -110,7 +110,7 @@ pub async fn run_command(command: Command) -> Result<()> {
                     &format!("/v1/functions/{name}/messages/cancellations"),
                 )
                 .json(&CancellationRequest { request_id });
-            client.send_request(request).await?;
+            client.send_confirmed_change(request).await?;
             print_line!("The message is cancelled");
         }
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clonesafe_database::{ExpectedEnd, ExpectedMarkers, RestoreOptions, accept_restore};
 use clonesafe_membership::accept_moved_identity;
-use clonesafe_postgres::{RestoreServer, accept_moved_data, check_data_origin};
+use clonesafe_postgres::{RestoreServer, accept_moved_data, check_data_origin, check_trial_links};
 use clonesafe_protocol::cells::{MAX_CELL_COUNT, split_generation};
 use walkdir::WalkDir;
 
@@ -87,6 +87,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         );
     }
     let mut cells = list_stored_cells(directory);
+    for cell in cells.iter().filter(|_| options.is_trial) {
+        for database_directory in find_database_directories(&cell.get_directory(directory)) {
+            check_trial_links(&database_directory, directory)?;
+        }
+    }
     if cells.len() == 1 && arguments.cell.is_none() {
         report_restore(
             "the database",

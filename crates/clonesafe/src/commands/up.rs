@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clonesafe_postgres::ServerSize;
 use clonesafe_protocol::cells::MAX_CELL_COUNT;
+use tokio_util::sync::CancellationToken;
 
 use super::WorkerOptions;
+use crate::cluster_file::CLUSTER_FILE_NAME;
 use crate::lambda_options::LambdaOptions;
 use crate::local::cells::choose_cells;
 use crate::local::cluster::LocalCluster;
@@ -24,7 +26,7 @@ use crate::user_directories::find_default_data_directory;
 
 const DEFAULT_PORT: u16 = 9000;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Arguments {
     /// The directory for all of the cluster's files [default: ~/.local/share/clonesafe]
     #[arg(long, value_name = "DIR")]
@@ -65,7 +67,24 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let shutdown = listen_for_shutdown()?;
-    let cluster = prepare_cluster(arguments)?;
+    loop {
+        let mut cluster = prepare_cluster(arguments.clone())?;
+        let Err(error) = run_cluster(&cluster, &shutdown).await else {
+            return Ok(());
+        };
+        // No client knows the ports before the cluster file exists.
+        if shutdown.is_cancelled() || cluster.directory.get_path(CLUSTER_FILE_NAME).exists() {
+            return Err(error);
+        }
+        let taken_ports = cluster.ports.remove_taken_ports()?;
+        if taken_ports.is_empty() {
+            return Err(error);
+        }
+        tracing::warn!("another process has taken the ports {taken_ports:?}; picking others");
+    }
+}
+
+async fn run_cluster(cluster: &LocalCluster, shutdown: &CancellationToken) -> Result<()> {
     let mut supervisor = Supervisor::new(cluster.directory.create_subdirectory("logs")?);
     let result = shutdown
         .run_until_cancelled(cluster.run_nodes(&mut supervisor))
@@ -131,7 +150,7 @@ fn prepare_cluster(arguments: Arguments) -> Result<LocalCluster> {
         services: (!arguments.database_only).then_some(services),
         databases,
         root_keys,
-        _ports: ports,
+        ports,
         directory,
     })
 }

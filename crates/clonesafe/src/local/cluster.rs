@@ -33,7 +33,7 @@ pub struct LocalCluster {
     /// By cell.
     pub databases: Vec<LocalDatabase>,
     pub root_keys: RootKeys,
-    pub _ports: PortTable,
+    pub ports: PortTable,
     /// Last, so that its lock is released last.
     pub directory: DataDirectory,
 }

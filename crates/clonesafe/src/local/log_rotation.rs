@@ -7,13 +7,18 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const MAX_LOG_BYTES: u64 = 32 * 1024 * 1024;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts a thread that lasts as long as the process.
+/// The first call starts a thread that lasts as long as the process.
 pub fn start_log_rotation(log_directory: PathBuf) {
+    static IS_STARTED: AtomicBool = AtomicBool::new(false);
+    if IS_STARTED.swap(true, Ordering::Relaxed) {
+        return;
+    }
     std::thread::spawn(move || {
         loop {
             let entries = fs::read_dir(&log_directory).into_iter().flatten().flatten();

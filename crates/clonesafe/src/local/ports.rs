@@ -18,6 +18,8 @@ pub struct PortTable {
     path: PathBuf,
     ports: BTreeMap<String, u16>,
     reservations: Vec<ReservedPort>,
+    /// The names whose ports this value has picked, and that no other file has.
+    picked_names: Vec<String>,
 }
 
 impl PortTable {
@@ -30,6 +32,7 @@ impl PortTable {
             ports: ports.with_context(|| format!("cannot read {}", path.display()))?,
             path,
             reservations: Vec::new(),
+            picked_names: Vec::new(),
         })
     }
 
@@ -44,6 +47,24 @@ impl PortTable {
 
     pub fn assign_port(&mut self, name: &str, port: u16) {
         self.ports.insert(name.to_owned(), port);
+    }
+
+    /// Keeps the port of `name` even if another process takes it.
+    pub fn pin_port(&mut self, name: &str) {
+        self.picked_names.retain(|other| other != name);
+    }
+
+    /// Forgets each newly picked port on which another process listens, and returns those ports. A
+    /// reservation admits any server that sets `SO_REUSEADDR`. The nodes must have stopped.
+    pub fn remove_taken_ports(&mut self) -> Result<Vec<u16>> {
+        let is_taken = |name: &String, port: &mut u16| {
+            self.picked_names.contains(name) && ReservedPort::reserve(*port).is_err()
+        };
+        let taken_ports = Vec::from_iter(self.ports.extract_if(.., is_taken).map(|(_, port)| port));
+        if !taken_ports.is_empty() {
+            self.save_ports()?;
+        }
+        Ok(taken_ports)
     }
 
     /// Reserves the port that `name` has, or a free one if it has none.
@@ -70,7 +91,10 @@ impl PortTable {
 
     fn try_reserve(&mut self, name: &str) -> Result<SocketAddr> {
         let reservation = match self.ports.get(name) {
-            None => ReservedPort::pick().context("cannot find a free port")?,
+            None => {
+                self.picked_names.push(name.to_owned());
+                ReservedPort::pick().context("cannot find a free port")?
+            }
             Some(port) => ReservedPort::reserve(*port).with_context(|| {
                 let remedy = if self.path.exists() {
                     format!("change it in {}", self.path.display())

@@ -3,11 +3,13 @@
 
 mod checks;
 mod external_sort;
+mod request_ids;
 mod scan;
 mod unique_values;
 mod workers;
 
 use std::io;
+use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError};
 use clonesafe_protocol::api::AuditReport;
@@ -18,6 +20,7 @@ use tokio::task::{JoinError, spawn_blocking};
 use tonic::Status;
 
 use self::external_sort::ExternalSorter;
+use self::request_ids::IdCollector;
 use self::scan::{Scanner, Versions};
 use self::unique_values::ValueCollector;
 use self::workers::{ViolatingWorkers, build_worker_record};
@@ -26,8 +29,7 @@ use crate::guarded_query::run_guarded_query;
 const MAX_DESCRIPTION_COUNT: u16 = 100;
 /// The most workers, and the most values, that the second scan examines.
 const MAX_EXAMINED_COUNT: usize = 10_000;
-const EXPIRED_CONFLICT_DESCRIPTION: &str =
-    "two requests conflict in their generation or a unique value, and one expired during the audit";
+const EXPIRED_CONFLICT_DESCRIPTION: &str = "two requests conflict in their ID, their generation or a unique value, and one expired during the audit";
 const SORT_MEMORY_BYTES: usize = 32 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -90,22 +92,30 @@ async fn check_requests(mut scanner: Scanner<'_>) -> Result<AuditReport, AuditEr
         AuditReport::default(),
         ExternalSorter::new(SORT_MEMORY_BYTES),
         ValueCollector::new(),
+        IdCollector::new(scanner.cells.len()),
     );
-    let scan = scanner.scan_requests(state, |(report, workers, values), request, versions| {
-        checks::check_request(request, versions, report);
-        workers.add_records(&[build_worker_record(request)])?;
-        values.collect_values(request, versions, report)
-    });
-    let (mut report, workers, values) = scan.await?;
+    let scan = scanner.scan_requests(
+        state,
+        |(report, workers, values, ids), request, versions| {
+            checks::check_request(request, versions, report);
+            workers.add_records(&[build_worker_record(request)])?;
+            ids.collect_id(request)?;
+            values.collect_values(request, versions, report)
+        },
+    );
+    let (mut report, workers, values, ids) = scan.await?;
 
     let single_request_violation_count = report.violation_count;
     let versions = scanner.versions.clone();
+    let period_s = scanner.cells[0].0.get_retention_period_s().await?;
+    let retention_period = Duration::from_secs(period_s.cast_unsigned().into());
     let merge_records = spawn_blocking(move || {
         let workers = ViolatingWorkers::find_workers(workers, &versions, &mut report)?;
-        let repeats = values.into_repeat_finder(&mut report)?;
-        io::Result::Ok((report, workers, repeats))
+        let repeats = values.into_repeat_finder(retention_period, &mut report)?;
+        let ids = ids.find_repeated_ids(&mut report)?;
+        io::Result::Ok((report, workers, repeats, ids))
     });
-    let (mut report, workers, repeats) = merge_records.await??;
+    let (mut report, workers, repeats, ids) = merge_records.await??;
     let conflict_count = report.violation_count - single_request_violation_count;
     let free_count = usize::from(MAX_DESCRIPTION_COUNT) - report.violations.len();
     let description_count = free_count.min(conflict_count.try_into().unwrap_or(usize::MAX));
@@ -113,11 +123,12 @@ async fn check_requests(mut scanner: Scanner<'_>) -> Result<AuditReport, AuditEr
         return Ok(report);
     }
 
-    let state = (Vec::new(), workers, repeats);
+    let state = (Vec::new(), workers, repeats, ids);
     let scan = scanner.scan_requests(
         state,
-        |(descriptions, workers, repeats), request, versions| {
+        |(descriptions, workers, repeats, ids), request, versions| {
             if descriptions.len() < MAX_DESCRIPTION_COUNT.into() {
+                ids.describe_repeat(request, descriptions);
                 workers.describe_violations(request, versions, descriptions);
                 repeats.describe_repeats(request, versions, descriptions);
             }

@@ -1,7 +1,9 @@
 //! Keeps each cell's copy of the catalog current. A command copies its own change before it returns, and a
-//! poll covers a cell that was down and a gateway that stopped in between.
+//! poll covers a cell that was down and a gateway that stopped in between. The poll also merges each cell's
+//! state into a restored catalog. See journal/decisions/restored-cells.md.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::CatalogExport;
@@ -10,11 +12,59 @@ use clonesafe_invoke::{ApiError, Cell, InvokePath};
 use clonesafe_protocol::cells::Placement;
 use clonesafe_transport::RepeatFilter;
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::call_cell;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The last export from a time when a cell was down, for its return while cell 0 is down.
+#[derive(Default)]
+pub struct RetainedExport(watch::Sender<Option<Arc<CatalogExport>>>);
+
+impl RetainedExport {
+    pub async fn refresh_continuously(&self, cells: &[Arc<Cell>]) -> Infallible {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if cells[1..].iter().any(|cell| cell.is_database_silent()) {
+                // The routing table's poll reports an outage of cell 0.
+                let _ = self.refresh_export(&cells[0]).await;
+            }
+        }
+    }
+
+    async fn refresh_export(&self, catalog_cell: &Cell) -> Result<(), ApiError> {
+        let catalog = catalog_cell.database.wait().await;
+        let digest = catalog.compute_catalog_digest().await?;
+        if !(self.0.borrow().as_ref()).is_some_and(|export| export.has_digest(&digest)) {
+            let mut export = catalog.export_catalog().await?;
+            export.mark_as_retained();
+            self.0.send_replace(Some(Arc::new(export)));
+        }
+        Ok(())
+    }
+
+    /// Imports each export once, when cell 0 is silent and `cell` is not.
+    pub async fn import_continuously(&self, catalog_cell: &Cell, cell: &Cell) -> Infallible {
+        let mut exports = self.0.subscribe();
+        exports.mark_changed();
+        while exports.changed().await.is_ok() {
+            while !catalog_cell.is_database_silent() || cell.is_database_silent() {
+                sleep(POLL_INTERVAL / 5).await;
+            }
+            let export = exports.borrow_and_update().clone();
+            if let Some(export) = export
+                && let Err(error) = import_catalog(catalog_cell, cell, &export).await
+            {
+                tracing::warn!(cell = cell.index, %error, "cannot import the retained catalog");
+                exports.mark_changed();
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        unreachable!("self holds the sender")
+    }
+}
 
 /// Returns once the cells of `placement` have every change that was acknowledged before the call. The other
 /// cells get them too, unless they are down.
@@ -66,7 +116,19 @@ pub async fn has_current_copy(catalog_cell: &Cell, cell: &Cell) -> Result<bool, 
 }
 
 async fn update_copy(catalog_cell: &Cell, cell: &Cell) -> Result<(), ApiError> {
-    if has_current_copy(catalog_cell, cell).await? || is_injected("skip_catalog_poll") {
+    if is_injected("skip_catalog_poll") {
+        return Ok(());
+    }
+    let (catalog, database) = (
+        catalog_cell.database.wait().await,
+        cell.database.wait().await,
+    );
+    let imported_digest = database.get_imported_digest().await?;
+    let status = catalog.load_merge_status().await?;
+    if imported_digest.is_none() || status.unmerged_cells.contains(&cell.index) {
+        catalog.merge_cell(&status, database).await?;
+    }
+    if imported_digest == Some(catalog.compute_catalog_digest().await?) {
         return Ok(());
     }
     let export = catalog_cell.get_database()?.export_catalog().await?;

@@ -14,7 +14,9 @@ use clonesafe_transport::ReplicaSet;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-pub(crate) use self::catalog_copy::{copy_catalog, follow_catalog, has_current_copy};
+pub(crate) use self::catalog_copy::{
+    RetainedExport, copy_catalog, follow_catalog, has_current_copy,
+};
 pub(crate) use self::placement::{choose_placement, place_function};
 pub(crate) use self::reservations::ReservationRelay;
 
@@ -26,6 +28,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct CellPeers {
     /// The HOST:PORT at which hosts join the cell through this gateway.
     pub join_address: String,
+    /// This gateway's address among `gateways`.
+    pub store_address: String,
     /// All gateways, this one included.
     pub gateways: ReplicaSet,
     /// Only for their health and metrics.

@@ -1,6 +1,7 @@
 //! A deployment: build the image on one host, publish the version, load it and move traffic to it.
 
 mod build;
+mod cell_rollouts;
 mod readiness;
 mod reload;
 mod rollout;
@@ -16,6 +17,7 @@ use clonesafe_invoke::routing::Host;
 use clonesafe_invoke::versions::VersionError;
 use clonesafe_invoke::{ApiError, Cell, InvokePath};
 use clonesafe_protocol::api::{DeployEvent, DeployRequest};
+use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::{BuildImageRequest, FunctionVersion};
 use clonesafe_protocol::versions::TrafficRequest;
 use tokio::sync::mpsc;
@@ -25,7 +27,7 @@ use tonic::Status;
 pub use self::reload::reload_current_versions;
 use self::traffic::TrafficShift;
 pub use self::validation::validate_request;
-use crate::cells::{choose_placement, place_function};
+use crate::cells::{choose_placement, copy_catalog, place_function};
 use crate::image_store::ImageStore;
 use crate::versions::FunctionState;
 
@@ -72,6 +74,15 @@ enum DeployError {
     SwitchIncomplete(ApiError),
     #[error("the credential has expired or is revoked, so the traffic is unchanged")]
     NotPermitted,
+}
+
+impl DeployError {
+    fn from_discarded(version: &FunctionVersion) -> Self {
+        Self::Discarded {
+            name: version.function_name.clone(),
+            number: version.number,
+        }
+    }
 }
 
 /// The client's view of a deployment. Sending fails only after the client has disconnected.
@@ -190,6 +201,14 @@ async fn deploy_version(
     };
     reporter.confirm_permission().await?;
     place_function(invoke_path, &version.function_name, has_sql).await?;
+    // A cell searches a caller's outbox for cancellations only if it has that caller's version. The first
+    // copy fails if a cell is down, before a qualifier can select the version.
+    let needs_all_cells = placement != Placement::AllCells
+        && invoke_path.cells.len() > 1
+        && has_new_call_target(database, &version).await?;
+    if needs_all_cells {
+        copy_catalog(invoke_path, Placement::AllCells).await?;
+    }
     let number = database
         .publish_version_with_ticket(ticket, &version)
         .await?;
@@ -202,12 +221,36 @@ async fn deploy_version(
     );
     let message = format!("Published version {}", version.number);
     reporter.report_progress(message).await;
+    if needs_all_cells {
+        copy_catalog(invoke_path, Placement::AllCells).await?;
+    }
     let shift = TrafficShift {
         database,
         reporter,
         ticket,
     };
     shift.move_traffic(&version, percent, false).await
+}
+
+/// Returns whether the `calls` of `version` list a function that those of the current version do not.
+async fn has_new_call_target(
+    database: &Database,
+    version: &FunctionVersion,
+) -> Result<bool, DeployError> {
+    let current_config = match FunctionState::load_function(database, &version.function_name).await
+    {
+        Ok(FunctionState { traffic, versions }) => (versions.into_iter())
+            .find(|stored| Some(stored.version.number) == traffic.current_version)
+            .and_then(|stored| stored.version.config),
+        Err(VersionError::FunctionNotFound(_)) => None,
+        Err(error) => return Err(error.into()),
+    };
+    let known_names = current_config.unwrap_or_default().call_targets;
+    let mut names = version
+        .config
+        .iter()
+        .flat_map(|config| &config.call_targets);
+    Ok(names.any(|name| !known_names.contains(name)))
 }
 
 /// Returns the words that follow "hosts" in a message about `cell`.

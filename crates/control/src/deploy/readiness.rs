@@ -141,13 +141,16 @@ pub(super) async fn wait_for_hosts(
     }
 }
 
+pub(super) fn is_responsive(host: &Host) -> bool {
+    host.get_unresponsive_duration() < Some(SILENCE_TIMEOUT)
+}
+
 fn count_hosts(
     routing: &RoutingTable,
     version_id: u64,
     outgoing_version_id: Option<u64>,
     progress: &mut Progress,
 ) {
-    let is_responsive = |host: &Host| host.get_unresponsive_duration() < Some(SILENCE_TIMEOUT);
     let live_hosts = routing.list_live_hosts().into_iter();
     let responsive_keys: HashSet<_> = live_hosts
         .filter(|host| is_responsive(host))

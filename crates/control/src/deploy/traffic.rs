@@ -1,25 +1,21 @@
 //! The move of traffic to a published version, for a deployment, rollback, promotion or canary.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use clonesafe_database::{Database, StoredVersion, TrafficOutcome};
-use clonesafe_invoke::Cell;
+use clonesafe_invoke::ApiError;
 use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
 use clonesafe_invoke::versions::{QUALIFIER_RETENTION, VersionError};
 use clonesafe_protocol::api::DeployEvent;
-use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::{FunctionTraffic, FunctionVersion};
 use clonesafe_protocol::versions::{TrafficRequest, VersionState};
-use futures::future::{join_all, select_all, try_join_all};
+use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::{DeployError, Reporter, readiness};
+use super::cell_rollouts::CellRollouts;
+use super::{DeployError, Reporter};
 use crate::cells::{call_cell, choose_placement, copy_catalog};
 use crate::versions::FunctionState;
-
-/// A rollout renews its version's retention, so an abandoned one frees the hosts' memory.
-const ROLLOUT_RETENTION: Duration = Duration::from_secs(30);
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct TrafficShift<'a> {
     pub database: &'a Database,
@@ -54,26 +50,21 @@ impl TrafficShift<'_> {
         let mut versions = state.versions.iter().map(|stored| &stored.version);
         let outgoing = versions.find(|other| Some(other.number) == state.traffic.current_version);
         let outgoing = outgoing.filter(|_| percent > 0.0);
-        let outgoing_id = outgoing.map(|outgoing| outgoing.version_id);
         let invoke_path = self.reporter.invoke_path;
         let placement = choose_placement(invoke_path, name, false).await?;
-        let required_cells = if is_rollback {
-            Placement::OneCell(0)
-        } else {
-            placement
+        let may_skip_cells = is_rollback && invoke_path.cells.len() > 1;
+        if !may_skip_cells {
+            copy_catalog(invoke_path, placement).await?;
+        }
+        let cells = invoke_path.cells.iter().map(Arc::as_ref);
+        let cells = Vec::from_iter(cells.filter(|cell| placement.includes_cell(cell.index)));
+        let rollouts = CellRollouts {
+            version,
+            outgoing_version_id: outgoing.map(|outgoing| outgoing.version_id),
+            may_skip_cells,
+            reporter: self.reporter,
         };
-        copy_catalog(invoke_path, required_cells).await?;
-        let cells = Vec::from_iter(invoke_path.cells.iter().filter(|cell| {
-            placement.includes_cell(cell.index)
-                && (required_cells.includes_cell(cell.index) || !cell.is_database_silent())
-        }));
-        let rollouts = (cells.iter())
-            .map(|cell| readiness::wait_for_hosts(cell, version, outgoing_id, self.reporter));
-        let renewals = (cells.iter()).map(|cell| Box::pin(retain_until_discarded(cell, version)));
-        let host_count = tokio::select! {
-            result = try_join_all(rollouts) => result?.into_iter().sum(),
-            _ = select_all(renewals) => return Err(create_discard_error(version)),
-        };
+        let host_counts = rollouts.wait_for_cells(&cells).await?;
         let outcome = if percent > 0.0 {
             let message = format!("Sending {percent}% of the traffic to version {number}");
             self.reporter.report_progress(message).await;
@@ -104,42 +95,32 @@ impl TrafficShift<'_> {
         };
         match outcome {
             TrafficOutcome::Applied => {}
-            TrafficOutcome::Unavailable => return Err(create_discard_error(version)),
+            TrafficOutcome::Unavailable => return Err(DeployError::from_discarded(version)),
             TrafficOutcome::Superseded => return Err(VersionError::Superseded(name.clone()).into()),
         }
         tracing::info!(function = name, number, percent, "set a version's traffic");
         (copy_catalog(invoke_path, placement).await).map_err(DeployError::SwitchIncomplete)?;
+        sleep(MAX_SNAPSHOT_AGE).await;
+        if let Some(position) = host_counts.iter().position(Option::is_none) {
+            return Err(DeployError::SwitchIncomplete(ApiError::Unavailable(
+                format!(
+                    "the traffic has moved, but cell {} was down or had no responsive host, and refuses the \
+                     requests of {name} until a host has loaded version {number}",
+                    cells[position].index
+                ),
+            )));
+        }
         if state.traffic.is_paused {
             let message =
                 format!("{name} is paused; run `clonesafe unpause {name}` to serve requests");
             self.reporter.report_notice(message).await;
         }
-        sleep(MAX_SNAPSHOT_AGE).await;
         Ok(DeployEvent::Published {
             version: number,
             traffic_percent: percent,
             image_id: version.image_id.clone(),
-            host_count,
+            host_count: host_counts.into_iter().flatten().sum(),
         })
-    }
-}
-
-/// Outlasts a database outage: the hosts keep their images and their loads meanwhile.
-async fn retain_until_discarded(cell: &Cell, version: &FunctionVersion) {
-    let database = cell.database.wait().await;
-    while database
-        .retain_version(version.version_id, ROLLOUT_RETENTION)
-        .await
-        != Ok(false)
-    {
-        sleep(RENEWAL_INTERVAL).await;
-    }
-}
-
-fn create_discard_error(version: &FunctionVersion) -> DeployError {
-    DeployError::Discarded {
-        name: version.function_name.clone(),
-        number: version.number,
     }
 }
 

@@ -11,7 +11,7 @@ use clonesafe_protocol::access::Scope;
 use clonesafe_protocol::feed::{FeedPage, FeedQuery};
 use clonesafe_protocol::identifiers::is_valid_request_id;
 use clonesafe_protocol::messages::{
-    CancellationRequest, MessageQuery, MessageStatus, Redrive, RedriveRequest,
+    CancellationRequest, ChangeConfirmation, MessageQuery, MessageStatus, Redrive, RedriveRequest,
 };
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -20,6 +20,8 @@ use super::database::get_database;
 use super::document::read_document;
 use super::{ControlState, FunctionName};
 use crate::ControlPlane;
+
+const CONFIRMATION: Json<ChangeConfirmation> = Json(ChangeConfirmation { is_applied: true });
 
 /// Each holds up to one page in memory.
 static FEED_READER_PERMITS: Semaphore = Semaphore::const_new(128);
@@ -82,34 +84,37 @@ pub(super) async fn cancel_message(
     State(control): ControlState,
     FunctionName(function_name): FunctionName,
     body: Body,
-) -> Result<(), ApiError> {
+) -> Result<Json<ChangeConfirmation>, ApiError> {
     let CancellationRequest { request_id } = read_document(&control, body).await?;
     check_request_id("request_id", Some(&request_id))?;
-    Ok(control
+    control
         .invoke_path
         .get_messages()
         .cancel_message(&function_name, &request_id)
-        .await?)
+        .await?;
+    Ok(CONFIRMATION)
 }
 
 pub(super) async fn resume_messages(
     State(control): ControlState,
     FunctionName(function_name): FunctionName,
-) -> Result<(), ApiError> {
+) -> Result<Json<ChangeConfirmation>, ApiError> {
     let messages = control.invoke_path.get_messages();
-    Ok(messages.resume_messages(&function_name).await?)
+    messages.resume_messages(&function_name).await?;
+    Ok(CONFIRMATION)
 }
 
 pub(super) async fn enable_feed(
     State(control): ControlState,
     FunctionName(function_name): FunctionName,
-) -> Result<(), ApiError> {
+) -> Result<Json<ChangeConfirmation>, ApiError> {
     check_function_exists(&control, function_name.clone()).await?;
-    Ok(control
+    control
         .invoke_path
         .get_messages()
         .enable_feed(&function_name)
-        .await?)
+        .await?;
+    Ok(CONFIRMATION)
 }
 
 pub(super) async fn read_feed(

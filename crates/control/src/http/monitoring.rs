@@ -20,7 +20,7 @@ use serde::Deserialize;
 
 use super::ControlState;
 use crate::ControlPlane;
-use crate::monitoring::{self, Node, list_nodes};
+use crate::monitoring::{self, Node, find_live_node, list_nodes};
 
 /// Trusted Types make the browser refuse `innerHTML` and the like, and no form can submit the token.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -52,12 +52,7 @@ pub(super) async fn list_scrape_targets(
     let address = headers.get(HOST).and_then(|value| value.to_str().ok());
     let address = address.ok_or(ApiError::InvalidRequest("Host must be set".to_owned()))?;
     // After an error Prometheus keeps its targets, whereas an empty list would remove them.
-    if control
-        .get_catalog_cell()
-        .routing
-        .get_live_host_count()
-        .is_none()
-    {
+    if (control.cells.iter()).all(|cell| cell.routing.get_live_host_count().is_none()) {
         let message = "this gateway has not reached the database yet";
         return Err(ApiError::Unavailable(message.to_owned()));
     }
@@ -111,8 +106,7 @@ fn find_node(control: &ControlPlane, query: NodeInQuery) -> Result<Node, ApiErro
             "expected the query parameters role (gateway, host, lease or ledger) and node";
         ApiError::InvalidRequest(message.to_owned())
     })?;
-    let mut nodes = list_nodes(control, role).into_iter();
-    nodes.find(|node| node.name == name).ok_or_else(|| {
+    find_live_node(control, role, &name).ok_or_else(|| {
         ApiError::NotFound(format!(
             "no such {role} node is live; GET /v1/nodes lists them"
         ))

@@ -19,7 +19,7 @@ use clonesafe_protocol::feed::{FeedPage, FeedQuery};
 use clonesafe_protocol::images::ImageReport;
 use clonesafe_protocol::limits::MAX_SECRET_BYTES;
 use clonesafe_protocol::messages::{
-    CancellationRequest, MessageQuery, MessageStatus, Redrive, RedriveRequest,
+    CancellationRequest, ChangeConfirmation, MessageQuery, MessageStatus, Redrive, RedriveRequest,
 };
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_protocol::status::{ClusterStatus, NodeStatus, ScrapeTarget};
@@ -92,11 +92,11 @@ pub(super) fn list_routes() -> Vec<Route> {
         Route::new("POST /v1/functions/{name}/messages/redrives", Function(Deploy), messages::redrive_messages)
             .with_logged_request::<RedriveRequest>().with_response::<Redrive>(),
         Route::new("POST /v1/functions/{name}/messages/cancellations", Function(Deploy), messages::cancel_message)
-            .with_logged_request::<CancellationRequest>().with_empty_response(StatusCode::OK),
+            .with_logged_request::<CancellationRequest>().with_response::<ChangeConfirmation>(),
         Route::new("POST /v1/functions/{name}/messages/resumptions", Function(Deploy), messages::resume_messages)
-            .with_empty_response(StatusCode::OK),
+            .with_response::<ChangeConfirmation>(),
         Route::new("PUT /v1/functions/{name}/feed", Function(Admin), messages::enable_feed)
-            .with_empty_response(StatusCode::OK).disable_path_ticket(),
+            .with_response::<ChangeConfirmation>().disable_path_ticket(),
         Route::new("GET /v1/functions/{name}/feed", Function(Ledger), messages::read_feed)
             .with_query::<FeedQuery>().with_response::<FeedPage>(),
 

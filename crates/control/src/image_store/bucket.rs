@@ -11,14 +11,14 @@ use clonesafe_image::StoreError;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 
 use super::credentials::CredentialFile;
 use super::s3_client::S3Connector;
 
 const OBJECT_DIRECTORY: &str = "objects";
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// Hosts and uploads retry too, so this covers only a dropped connection or an internal error.
+/// Hosts and uploads retry too, so this covers only a dropped connection.
 const MAX_RETRY_COUNT: usize = 2;
 
 /// Where a cluster's images are stored. All of its gateways need the same location.
@@ -105,15 +105,9 @@ impl Bucket {
     fn open_s3(location: S3Location) -> Result<Self, BucketError> {
         let (endpoint, bucket_name, prefix) =
             split_url(&location.url).ok_or(BucketError::InvalidUrl)?;
-        let options = ClientOptions::new()
-            .with_allow_http(endpoint.starts_with("http:"))
-            // Only a proxy that excludes every host turns off HTTP_PROXY and HTTPS_PROXY.
-            .with_proxy_url(&endpoint)
-            .with_proxy_excludes("*,0.0.0.0/0,::/0")
-            .with_timeout(REQUEST_TIMEOUT);
         // With an explicit endpoint and keys, the builder consults no other address.
         let store = AmazonS3Builder::new()
-            .with_client_options(options)
+            .with_allow_http(endpoint.starts_with("http:"))
             .with_endpoint(endpoint)
             .with_bucket_name(bucket_name)
             .with_region(&location.region)

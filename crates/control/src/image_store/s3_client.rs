@@ -1,5 +1,5 @@
 //! Sends a bucket's HTTP requests: with the current credentials, by the server's clock, and again
-//! while the server throttles them.
+//! while the server throttles them or fails.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -10,13 +10,14 @@ use clonesafe_invoke::access::{format_timestamp, sign_s3_request};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use parking_lot::Mutex;
+use reqwest::redirect::Policy;
 use tokio::time::{Instant, sleep};
 
 use super::bucket::{REQUEST_TIMEOUT, S3Location};
 
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// S3 tolerates 15 minutes. A smaller error than this is not the cause of a refusal.
@@ -26,9 +27,22 @@ const MIN_CLOCK_ERROR: Duration = Duration::from_secs(60);
 pub(super) struct S3Connector(pub Arc<S3Location>);
 
 impl HttpConnector for S3Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        // A redirect or a proxy would send the session token to another server.
+        let builder = reqwest::Client::builder()
+            .redirect(Policy::none())
+            .no_proxy();
+        let client = builder
+            .http1_only()
+            .timeout(REQUEST_TIMEOUT)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build();
+        let client = client.map_err(|error| object_store::Error::Generic {
+            store: "S3",
+            source: error.into(),
+        })?;
         Ok(HttpClient::new(S3Client {
-            client: ReqwestConnector::default().connect(options)?,
+            client: HttpClient::new(client),
             location: Arc::clone(&self.0),
             last_server_time: Mutex::default(),
         }))
@@ -56,7 +70,18 @@ impl HttpService for S3Client {
             let response = self.client.execute(signed_request).await?;
             let is_retryable = match response.status() {
                 status if status.is_success() => return Ok(response),
-                StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => true,
+                status if status.is_redirection() => {
+                    let message = format!(
+                        "the bucket answered with the redirect {status}, which is not followed; check \
+                         --store-s3-url and --store-s3-region"
+                    );
+                    return Err(HttpError::new_boxed(HttpErrorKind::Unknown, message.into()));
+                }
+                StatusCode::INTERNAL_SERVER_ERROR
+                | StatusCode::BAD_GATEWAY
+                | StatusCode::SERVICE_UNAVAILABLE
+                | StatusCode::GATEWAY_TIMEOUT
+                | StatusCode::TOO_MANY_REQUESTS => true,
                 // The response to HEAD has no error code.
                 StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN => self
                     .correct_clock_skew(response.headers(), signed_at)

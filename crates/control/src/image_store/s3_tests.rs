@@ -54,6 +54,7 @@ async fn answer_request(
         ("etag", "\"0\"".to_owned()),
         ("last-modified", date.clone()),
         ("date", date),
+        ("location", "/elsewhere".to_owned()),
     ];
     let body = format!("<Error><Code>{code}</Code><Token-0>{token}</Token-0></Error>");
     (status, headers, body)
@@ -130,6 +131,22 @@ async fn throttled_request_is_repeated() {
     .repeat(3);
     bucket.write_object("a", Vec::new()).await.unwrap();
     assert_eq!(server.lock().request_count, 7);
+}
+
+#[tokio::test]
+async fn request_is_repeated_while_the_server_fails() {
+    let (bucket, server, _file) = open_bucket().await;
+    server.lock().throttle_statuses = vec![StatusCode::INTERNAL_SERVER_ERROR; 4];
+    bucket.write_object("a", Vec::new()).await.unwrap();
+}
+
+#[tokio::test]
+async fn redirect_is_not_followed() {
+    let (bucket, server, _file) = open_bucket().await;
+    server.lock().throttle_statuses = vec![StatusCode::TEMPORARY_REDIRECT];
+    let error = bucket.write_object("a", Vec::new()).await.unwrap_err();
+    assert!(error.to_string().contains("--store-s3-region"), "{error}");
+    assert_eq!(server.lock().request_count, 1);
 }
 
 #[tokio::test]

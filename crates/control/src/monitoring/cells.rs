@@ -7,6 +7,7 @@ use clonesafe_transport::Role;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
+use super::problems::format_names;
 use crate::ControlPlane;
 use crate::cells::{ControlCell, has_current_copy};
 
@@ -25,6 +26,7 @@ pub(super) async fn merge_statuses(
             status.problems.extend(problem);
         }
         name_cells(&mut statuses);
+        statuses[0].problems.extend(check_placements(control));
         for (index, status) in statuses.iter_mut().enumerate() {
             status.cells.push(CellStatus {
                 index,
@@ -43,7 +45,10 @@ pub(super) async fn merge_statuses(
 
 async fn check_copy(control: &ControlPlane, cell: &ControlCell) -> Option<Problem> {
     let catalog_cell = control.get_catalog_cell();
-    if cell.index == 0 || cell.is_database_silent() || catalog_cell.is_database_silent() {
+    if cell.index == 0 {
+        return check_merge(cell).await;
+    }
+    if cell.is_database_silent() || catalog_cell.is_database_silent() {
         return None;
     }
     let wait_for_copy = async {
@@ -59,6 +64,39 @@ async fn check_copy(control: &ControlPlane, cell: &ControlCell) -> Option<Proble
             summary: "Its copy of the catalog lacks a change".to_owned(),
             remedy: "Read this gateway's log, which has the cause.".to_owned(),
         })
+}
+
+async fn check_merge(catalog_cell: &ControlCell) -> Option<Problem> {
+    let status = timeout(
+        COPY_TIMEOUT,
+        catalog_cell.database.get()?.load_merge_status(),
+    );
+    let status = status
+        .await
+        .ok()?
+        .ok()
+        .filter(|status| status.is_outdated)?;
+    let indexes = format_names(status.unmerged_cells.iter().map(ToString::to_string))?;
+    Some(Problem {
+        is_critical: true,
+        summary: format!("It was restored, and waits for these cells: {indexes}"),
+        remedy: "Start or restore their databases.".to_owned(),
+    })
+}
+
+fn check_placements(control: &ControlPlane) -> Option<Problem> {
+    let names = format_names(
+        control
+            .invoke_path
+            .cell_directory
+            .list_conflicts()
+            .into_iter(),
+    )?;
+    Some(Problem {
+        is_critical: true,
+        summary: format!("Functions whose placement may differ between cells: {names}"),
+        remedy: "They only replay. If this lasts while all cells are up, run `clonesafe audit` to find request IDs that committed twice, and deploy the function under another name.".to_owned(),
+    })
 }
 
 /// Names the cell in each problem that not all cells have.

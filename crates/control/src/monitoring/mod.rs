@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 pub use self::activity::record_activity;
-pub use self::nodes::{Node, list_nodes};
+pub use self::nodes::{Node, find_live_node, list_nodes};
 pub use self::probe::GatewayProbe;
 pub use self::status::get_status;
 

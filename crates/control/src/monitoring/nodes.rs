@@ -35,6 +35,16 @@ pub fn list_nodes(control: &ControlPlane, role: Role) -> Vec<Node> {
     }
 }
 
+/// A gateway has an address in each cell. This gateway also knows its own in a cell that it has not reached.
+pub fn find_live_node(control: &ControlPlane, role: Role, name: &str) -> Option<Node> {
+    let is_own_address = |address: &str| {
+        role == Role::Gateway
+            && (control.cells.iter()).any(|cell| cell.peers.store_address == address)
+    };
+    let mut nodes = (control.cells.iter()).flat_map(|cell| list_cell_nodes(cell, role));
+    nodes.find(|node| node.name == name || is_own_address(name) && is_own_address(&node.name))
+}
+
 pub(super) fn list_cell_nodes(cell: &ControlCell, role: Role) -> Vec<Node> {
     let create_node = |name: &str, zone: &str, channel: &Channel| Node {
         role,

@@ -15,7 +15,7 @@ pub(super) fn list_zone_problems(status: &ClusterStatus) -> Vec<Problem> {
     let locations = (nodes.clone().map(|node| (&node.name, &node.zone)))
         .chain(hosts.clone().map(|host| (&host.name, &host.zone)));
     let zones: BTreeSet<_> = (locations.clone().filter_map(|(_, zone)| zone.as_ref()))
-        .chain(member_zones.clone())
+        .chain(member_zones.clone().filter(|zone| !zone.is_empty()))
         .collect();
     let mut problems = Vec::new();
     let mut add_warning = |summary, remedy: &str| {
@@ -74,7 +74,10 @@ pub(super) fn list_zone_problems(status: &ClusterStatus) -> Vec<Problem> {
     let database = (status.database.iter()).filter(|database| database.member_zones.is_empty());
     let names = (locations.filter(|(_, zone)| zone.is_none()))
         .map(|(name, _)| name.clone())
-        .chain(database.map(|_| "the database".to_owned()));
+        .chain(database.map(|_| "the database".to_owned()))
+        .chain(
+            (member_zones.filter(|zone| zone.is_empty())).map(|_| "a database member".to_owned()),
+        );
     if !zones.is_empty()
         && let Some(names) = format_names(names)
     {
@@ -90,7 +93,7 @@ mod tests {
 
     use super::*;
 
-    /// Each argument has one letter for each node, which is its zone.
+    /// Each argument has one letter for each node, which is its zone. A member with `-` has none.
     fn list_summaries(member_zones: &str, ledger_zones: &str, host_zones: &str) -> Vec<String> {
         let nodes =
             (ledger_zones.chars()).map(|zone| json!({"role": "ledger", "name": "", "zone": zone}));
@@ -108,13 +111,21 @@ mod tests {
             hosts: serde_json::from_value(hosts.collect()).unwrap(),
             versions: Vec::new(),
             database: Some(clonesafe_protocol::status::DatabaseStatus {
-                member_zones: member_zones.chars().map(String::from).collect(),
+                member_zones: (member_zones.chars())
+                    .map(|zone| zone.to_string().replace('-', ""))
+                    .collect(),
                 standby_count: 2,
                 ..Default::default()
             }),
         };
         let problems = list_zone_problems(&status).into_iter();
         problems.map(|problem| problem.summary).collect()
+    }
+
+    #[test]
+    fn member_without_a_zone_is_reported() {
+        let expected = ["Nodes without a zone: a database member"];
+        assert_eq!(list_summaries("a-c", "ab", "abc"), expected);
     }
 
     #[test]

@@ -22,10 +22,9 @@ BEGIN
     COMMIT;
     PERFORM clonesafe.extend_host_certificates();
     COMMIT;
-    INSERT INTO clonesafe.suspended_queues
-    SELECT function_name FROM clonesafe.messages WHERE state = 'pending'
-    UNION SELECT function_name FROM clonesafe.outbox WHERE kind = 'call'
-    ON CONFLICT DO NOTHING;
+    CALL clonesafe.delay_restored_collection();
+    COMMIT;
+    CALL clonesafe.suspend_queues();
     DELETE FROM clonesafe.service_addresses;
     COMMIT;
     FOR target_host_id IN SELECT host_id FROM clonesafe.hosts LOOP
@@ -33,7 +32,7 @@ BEGIN
         PERFORM clonesafe.revoke_host(target_host_id);
         COMMIT;
     END LOOP;
-    UPDATE clonesafe.cell SET restored_tick = clonesafe.get_retention_tick() + 1;
+    CALL clonesafe.record_cell_restore();
     UPDATE clonesafe.history SET is_lost = false, first_generation = generation,
         restored_at_us = greatest(restored_at_us + 1, clonesafe.get_unix_time_us());
     IF NOT is_trial THEN

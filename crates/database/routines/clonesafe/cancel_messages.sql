@@ -1,5 +1,5 @@
 -- Cancels the messages with these keys. It waits for a commit that has locked one, and a later commit is rejected.
--- With includes_future, it also cancels a message that is not stored yet.
+-- A later message with a key is cancelled too if that key has a row, and with includes_future in any case.
 CREATE OR REPLACE PROCEDURE clonesafe.cancel_messages(
     INOUT marker bigint[], function_names text[], request_ids text[], includes_future boolean,
     INOUT is_found boolean DEFAULT false
@@ -13,7 +13,8 @@ BEGIN
         SELECT * FROM unnest(function_names, request_ids) AS key (key_name, key_id)
         ORDER BY key_name COLLATE "C", key_id COLLATE "C"
     LOOP
-        IF includes_future THEN
+        -- enqueue_messages meets only the row whose conflict_id is 0.
+        IF includes_future OR EXISTS (SELECT FROM clonesafe.messages WHERE function_name = name AND request_id = id) THEN
             INSERT INTO clonesafe.messages (function_name, request_id, conflict_id, message_id, state, cancellation_tick)
             VALUES (name, id, 0, 0, 'cancelled', tick) ON CONFLICT DO NOTHING;
         END IF;

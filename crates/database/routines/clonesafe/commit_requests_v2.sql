@@ -9,6 +9,7 @@ CREATE OR REPLACE PROCEDURE clonesafe.commit_requests_v2(
     INOUT outcomes text[] DEFAULT NULL, INOUT errors text[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 BEGIN
+    CALL clonesafe.refuse_release_without_cells();
     CALL clonesafe.commit_requests_v3(
         marker, host_ids, slot_indexes, generations, credential_expiries_ms, deadlines_ms,
         function_names, request_ids, version_ids, cold_starts, declared_counts, fingerprints,

@@ -8,8 +8,11 @@ BEGIN
     SELECT json_build_object(
         'catalog_id', catalog_id,
         'revision', catalog_revision::text,
+        'awaited_cells', ARRAY(SELECT cell_index FROM clonesafe.unmerged_cells WHERE clonesafe.is_cell_outdated()),
         'digest', clonesafe.compute_catalog_digest(),
         'placements', ARRAY(SELECT stored FROM clonesafe.placements AS stored),
+        'placement_conflicts', ARRAY(SELECT function_name FROM clonesafe.placement_conflicts WHERE is_confirmed),
+        'feeds', ARRAY(SELECT function_name FROM clonesafe.feeds),
         'functions', ARRAY(SELECT stored FROM clonesafe.functions AS stored),
         'versions', ARRAY(SELECT stored FROM clonesafe.function_versions AS stored),
         'secrets', ARRAY(SELECT stored FROM clonesafe.secrets AS stored WHERE encrypted_value IS NOT NULL),

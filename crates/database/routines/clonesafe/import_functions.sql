@@ -4,21 +4,20 @@ CREATE OR REPLACE PROCEDURE clonesafe.import_functions(catalog jsonb) LANGUAGE p
 DECLARE
     serving_ids bigint[] := ARRAY(
         SELECT unnest(ARRAY[current_version_id, canary_version_id]) FROM clonesafe.functions);
+    catalog_ids bigint[] := ARRAY(SELECT (jsonb_array_elements(catalog['versions'])->'version_id')::bigint);
 BEGIN
-    INSERT INTO clonesafe.placements
-    SELECT * FROM jsonb_populate_recordset(NULL::clonesafe.placements, catalog['placements'])
-    ON CONFLICT DO NOTHING;
-
     INSERT INTO clonesafe.function_versions AS stored
         (version_id, function_name, image_id, encoded_version, version_number, state, published_at)
     SELECT version_id, function_name, image_id, encoded_version, version_number, state, published_at
     FROM jsonb_populate_recordset(NULL::clonesafe.function_versions, catalog['versions'])
     ON CONFLICT (version_id) DO UPDATE SET state = excluded.state, retained_until = NULL
     WHERE stored.state <> excluded.state;
+    DELETE FROM clonesafe.lost_versions WHERE version_id IN (SELECT unnest(catalog_ids));
     -- A restore of the catalog has lost these. The audit still needs their rows.
-    UPDATE clonesafe.function_versions SET state = 'revoked', retained_until = NULL
-    WHERE state <> 'revoked' AND version_id NOT IN (
-        SELECT (jsonb_array_elements(catalog['versions'])->'version_id')::bigint);
+    WITH lost AS (
+        UPDATE clonesafe.function_versions SET state = 'revoked', retained_until = NULL
+        WHERE state <> 'revoked' AND version_id NOT IN (SELECT unnest(catalog_ids)) RETURNING version_id)
+    INSERT INTO clonesafe.lost_versions TABLE lost ON CONFLICT DO NOTHING;
     -- Cell 0 issues the version IDs, so a restore of this cell has lost none.
     UPDATE clonesafe.history SET first_version_id = catalog['first_version_id']::bigint
     WHERE first_version_id <> catalog['first_version_id']::bigint;

@@ -22,13 +22,15 @@ BEGIN
     END IF;
 
     -- A rejection is final, so its value must not expire while a copy of the item is in flight. An old
-    -- value is therefore stored again.
+    -- value is therefore stored again. A fence is not, because it would outlive its tag and pass for a commit.
     renewal_tick := tick - period_s / 2 FROM clonesafe.retention;
     WITH inserted AS (
         INSERT INTO clonesafe.epoch_values
         SELECT open_epoch, hash, tick
         FROM unnest(value_items, value_hashes) WITH ORDINALITY AS value (item, hash, index)
-        WHERE outcomes[item] = 'committed' AND (stored_ticks[index] >= renewal_tick) IS NOT TRUE ORDER BY hash
+        WHERE outcomes[item] = 'committed' AND CASE WHEN stored_ticks[index] < renewal_tick
+            THEN NOT clonesafe.is_value_fenced(hash, stored_ticks[index]) ELSE stored_ticks[index] IS NULL END
+        ORDER BY hash
         ON CONFLICT DO NOTHING RETURNING hash)
     SELECT array_agg(hash) INTO inserted_hashes FROM inserted;
     repeated_indexes := ARRAY(
@@ -41,7 +43,8 @@ BEGIN
             OR hash NOT IN (SELECT unnest(inserted_hashes)));
     UPDATE clonesafe.epoch_values SET retention_tick = tick WHERE epoch = open_epoch AND hash = ANY (ARRAY(
         SELECT hash FROM clonesafe.epoch_values
-        WHERE epoch = open_epoch AND retention_tick < renewal_tick
+        WHERE epoch = open_epoch
+            AND CASE WHEN retention_tick < renewal_tick THEN NOT clonesafe.is_value_fenced(hash, retention_tick) END
             AND hash = ANY (ARRAY(SELECT value_hashes[index] FROM unnest(repeated_indexes) AS index))
         ORDER BY hash FOR NO KEY UPDATE));
     RETURN repeated_indexes;

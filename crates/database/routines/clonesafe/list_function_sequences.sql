@@ -1,6 +1,7 @@
--- Returns the sequences that a function's role can advance, except those that cycle and so repeat their values.
+-- Returns the sequences that a function can advance, except those that cycle and so repeat their values.
 CREATE OR REPLACE FUNCTION clonesafe.list_function_sequences()
 RETURNS TABLE (sequence_id regclass, limit_value bigint, is_bigint_counter boolean) LANGUAGE sql AS $$
+    WITH authorities AS MATERIALIZED (SELECT * FROM clonesafe.list_function_authorities())
     SELECT seqrelid::regclass, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END,
         seqincrement = 1 AND atttypid = 'bigint'::regtype
     FROM pg_sequence
@@ -10,8 +11,7 @@ RETURNS TABLE (sequence_id regclass, limit_value bigint, is_bigint_counter boole
         AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i')
     LEFT JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
     WHERE NOT seqcycle AND EXISTS (
-        SELECT FROM clonesafe.sql_functions JOIN pg_roles ON rolname = role_name
-        WHERE has_sequence_privilege(pg_roles.oid, seqrelid, 'USAGE, UPDATE')
+        SELECT FROM authorities WHERE CASE WHEN is_role THEN has_sequence_privilege(object_id, seqrelid, 'USAGE, UPDATE')
             -- An identity column needs no privilege on its sequence.
-            OR has_any_column_privilege(pg_roles.oid, attrelid, 'INSERT, UPDATE'));
+            ELSE object_id = attrelid END);
 $$;

@@ -51,7 +51,9 @@ BEGIN
         END;
     END IF;
 
-    UPDATE clonesafe.retention SET expired_tick = last_due_tick WHERE expired_tick < last_due_tick;
+    -- An outdated cell can have a shorter period than the cluster.
+    UPDATE clonesafe.retention SET expired_tick = last_due_tick
+    WHERE expired_tick < last_due_tick AND NOT clonesafe.is_cell_outdated();
     IF FOUND THEN
         DELETE FROM clonesafe.key_epochs WHERE epoch < (
             SELECT epoch FROM clonesafe.key_epochs WHERE (last_tick <= last_due_tick) IS NOT TRUE

@@ -8,6 +8,8 @@ BEGIN
     BEGIN
         entries := entry_texts::jsonb[];
     EXCEPTION WHEN data_exception OR program_limit_exceeded THEN
+        -- An assignment to a NULL array would make its index the lower bound.
+        entries := array_fill(NULL::jsonb, ARRAY[cardinality(entry_texts)]);
         FOR index IN 1..cardinality(entry_texts) LOOP
             BEGIN
                 entries[index] := entry_texts[index]::jsonb;

@@ -20,7 +20,7 @@ DECLARE
     renewal_tick integer;
     inserted_indexes integer[];
 BEGIN
-    -- As in commit_requests_v3.
+    -- As in commit_requests_v4.
     LOCK clonesafe.key_epochs IN ROW SHARE MODE;
     epochs := clonesafe.list_unfiltered_epochs(filter_first_epoch, filter_content_id);
     open_epoch := epochs[cardinality(epochs)];

@@ -1,5 +1,6 @@
 -- Sets the current version and ends the canary or, if percent is not NULL, sets the canary.
--- It also deletes the versions, apart from the newest 10, that have been inactive for 30 days.
+-- It also deletes the versions, apart from the newest 10, that have been inactive for 30 days and that no
+-- message names. See record_version_uses for the messages of other cells.
 --
 -- Outcomes: applied, superseded, unavailable.
 CREATE OR REPLACE PROCEDURE clonesafe.set_traffic(
@@ -36,7 +37,10 @@ BEGIN
         WHERE last_active_at < now() - interval '30 days' AND version_id = ANY (ARRAY(
             SELECT version_id FROM clonesafe.function_versions
             WHERE function_name = name AND state = 'published'
-            ORDER BY version_number DESC OFFSET 10));
+            ORDER BY version_number DESC OFFSET 10)
+        ) AND version_number NOT IN (
+            SELECT DISTINCT qualifier FROM clonesafe.messages
+            WHERE function_name = name AND qualifier IS NOT NULL AND state <> 'cancelled');
     END IF;
     CALL clonesafe.commit_with_marker(marker);
 END $$;

@@ -1,4 +1,4 @@
--- Makes each sequence that a function's role can advance issue none of the values that a restore has lost.
+-- Makes each sequence that a function can advance issue none of the values that a restore has lost.
 --
 -- No fixed step is safe, because two restores of one backup would take the same one. A sequence continues
 -- from clock_value if its bigint column can store that. Any other is exhausted until the operator calls

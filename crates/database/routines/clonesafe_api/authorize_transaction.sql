@@ -7,6 +7,7 @@ BEGIN
     IF current_setting('session_replication_role') = 'replica' THEN
         PERFORM clonesafe.check_replication_role();
     END IF;
+    PERFORM clonesafe_api.check_default_access_mode();
     -- The time of a comparison of hashes tells nothing about the secret.
     UPDATE clonesafe.transaction_guards SET round = 1, item = new_item
     WHERE transaction_id = pg_current_xact_id() AND sha256(secret) = (

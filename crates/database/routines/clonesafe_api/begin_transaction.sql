@@ -14,6 +14,7 @@ BEGIN
     IF current_setting('session_replication_role') = 'replica' THEN
         PERFORM clonesafe.check_replication_role();
     END IF;
+    PERFORM clonesafe_api.check_default_isolation();
     IF locked_request_id IS NOT NULL THEN
         INSERT INTO clonesafe.running_requests VALUES (session_user, locked_request_id) RETURNING ctid INTO row_id;
         DELETE FROM clonesafe.running_requests WHERE ctid = row_id;

@@ -27,6 +27,7 @@ fn create_requests(version_ids: [u64; 2]) -> Vec<CommittedRequest> {
                 body: format!(r#"{{"id": 4111{index:030}, "constant": 1}}"#).into(),
                 ..StoredResponse::default()
             }),
+            committed_at_unix_ms: 1,
             entry_count: 2,
             entries: (0..2).map(create_entry).collect(),
         }
@@ -124,5 +125,38 @@ async fn audit_finds_each_seeded_violation() -> TestResult {
     let report = audit_requests(&cluster, Vec::new()).await?;
     assert_eq!(report.violation_count, 1);
     assert!(report.violations[0].contains("orphan"), "{report:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn audit_allows_a_value_in_another_cell_after_the_retention_period() -> TestResult {
+    const PERIOD_MS: u64 = 7 * 86_400_000;
+    let cluster = Cluster::start_nodes(1).await?;
+    let version_id = cluster.database.list_versions("echo").await?[0]
+        .version
+        .version_id;
+    for (cell_index, times_ms, expected_count) in [
+        (1_u64, [1, PERIOD_MS + 1], 0),
+        (1, [1, PERIOD_MS], 1),
+        (0, [1, PERIOD_MS + 1], 1),
+        (1, [0, PERIOD_MS + 1], 1),
+    ] {
+        let first = create_requests([version_id; 2]).remove(0);
+        let mut requests = vec![first; 2];
+        for (request, time_ms) in std::iter::zip(&mut requests, times_ms) {
+            (request.entry_count, request.entries) = (0, Vec::new());
+            request.committed_at_unix_ms = time_ms;
+        }
+        requests[1].request_id = "reuse".to_owned();
+        requests[1].response.get_or_insert_default().generation = cell_index << 56 | 1;
+        let report = audit_requests(&cluster, requests).await?;
+        assert_eq!(report.violation_count, expected_count, "{report:?}");
+        assert!(
+            report
+                .violations
+                .iter()
+                .all(|text| text.contains("same value"))
+        );
+    }
     Ok(())
 }

@@ -159,6 +159,7 @@ impl Gateway {
             ledger: ReplicaSet::new(&identity, Role::Ledger, [&ledger_node.address])?,
             peers: clonesafe_gateway::CellPeers {
                 join_address: JOIN_ADDRESS.to_owned(),
+                store_address: String::new(),
                 gateways: follow_no_node(Role::Gateway),
                 leases: follow_no_node(Role::Lease),
             },

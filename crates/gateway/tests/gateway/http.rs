@@ -138,6 +138,26 @@ async fn duplicates_share_a_dispatch_that_outlives_its_client() -> TestResult {
 }
 
 #[tokio::test]
+async fn text_that_equals_another_payloads_canonical_encoding_shares_no_dispatch() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    cluster.set_handlers_blocked(true);
+    let other_attempt = async {
+        // The first attempt has used up its hedges.
+        cluster.wait_for_dispatches(3).await;
+        let unblock_handlers = async {
+            cluster.wait_for_dispatches(4).await;
+            cluster.set_handlers_blocked(false);
+        };
+        let response = cluster.gateway.invoke_function("shared", "[1,2,]");
+        tokio::join!(response, unblock_handlers).0
+    };
+    let first_attempt = cluster.gateway.invoke_function("shared", "[1,2]");
+    let (_, response) = tokio::join!(first_attempt, other_attempt);
+    assert_ne!(response.text().await?, "[1,2]");
+    Ok(())
+}
+
+#[tokio::test]
 async fn retry_of_an_acknowledged_request_does_not_share_a_function_error() -> TestResult {
     let cluster = Cluster::start_nodes(1).await?;
     cluster.set_handlers_blocked(true);

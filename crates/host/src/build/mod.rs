@@ -36,6 +36,9 @@ pub enum BuildError {
     /// The message is for the deploying user.
     #[error("{0}")]
     Function(String),
+    /// Like `Function`, unless the machine has stalled.
+    #[error("{0}")]
+    Timeout(String),
     #[error("{0}")]
     Worker(WorkerError),
     #[error(transparent)]
@@ -65,7 +68,7 @@ impl BuildError {
 impl From<BuildError> for Status {
     fn from(error: BuildError) -> Self {
         let is_function_fault = match &error {
-            BuildError::Function(_) => true,
+            BuildError::Function(_) | BuildError::Timeout(_) => true,
             BuildError::Engine(error)
             | BuildError::Version(VersionError::Engine(error))
             | BuildError::Worker(WorkerError::Restore(error)) => error.is_function_fault(),

@@ -24,6 +24,8 @@ const PROBE_CALLER: &str = "";
 const SAMPLE_COUNT: usize = 3;
 /// A hook may fail now and then, which costs only a resume.
 const MAX_TRIAL_RESUME_COUNT: usize = 3;
+/// A stall of the machine can make a correct function exceed a timeout.
+const MAX_TIMEOUT_COUNT: usize = 3;
 /// The further checks after a result that can be a coincidence. A clone-safe function then fails with a
 /// probability of at most 2e-8, and a second one keeps most of the test's power.
 const CONFIRMATION_COUNT: usize = 2;
@@ -54,8 +56,8 @@ impl Build {
         let mut outputs = CheckOutputs::default();
         for clone_index in 0..CLONE_COUNT {
             for (image, outputs) in images.into_iter().zip(&mut outputs.alternating) {
-                let clone = ProbedClone::new(self, image, clone_index);
-                outputs.extend(clone.run_all_probes().await?);
+                let run_probes = || ProbedClone::new(self, image, clone_index).run_all_probes();
+                outputs.extend(self.repeat_after_timeouts(run_probes).await?);
             }
         }
         self.check_first_round_succeeds(images[0], &outputs.alternating[0])?;
@@ -92,7 +94,10 @@ impl Build {
         for _ in 0..MAX_TRIAL_RESUME_COUNT {
             let worker = self.start_clone(image, slot.index).await?;
             result = wait_for_clone(worker).await.map(drop);
-            if !matches!(result, Err(BuildError::Function(_))) {
+            if !matches!(
+                result,
+                Err(BuildError::Function(_) | BuildError::Timeout(_))
+            ) {
                 break;
             }
         }
@@ -145,10 +150,34 @@ impl Build {
         image: &Arc<Version>,
         slot_index: u32,
     ) -> Result<Worker, BuildError> {
-        let mut worker = self.start_clone(image, slot_index).await?;
-        worker.outbound.start_probing();
-        worker.sql.iter().for_each(SqlEndpoint::start_recording);
-        wait_for_clone(worker).await
+        self.repeat_after_timeouts(|| async move {
+            let mut worker = self.start_clone(image, slot_index).await?;
+            worker.outbound.start_probing();
+            worker.sql.iter().for_each(SqlEndpoint::start_recording);
+            wait_for_clone(worker).await
+        })
+        .await
+    }
+
+    /// Each call of `run_clone` must use a new worker. An enclosing call does not repeat the last error.
+    async fn repeat_after_timeouts<T, Run: Future<Output = Result<T, BuildError>>>(
+        &self,
+        run_clone: impl Fn() -> Run,
+    ) -> Result<T, BuildError> {
+        let mut timeout_count = 0;
+        loop {
+            let message = match run_clone().await {
+                Err(BuildError::Timeout(message)) => message,
+                Err(BuildError::Worker(error)) if is_timeout(&error) => error.to_string(),
+                result => return result,
+            };
+            timeout_count += 1;
+            if timeout_count == MAX_TIMEOUT_COUNT || is_injected("refuse_coincidences") {
+                return Err(BuildError::Function(message));
+            }
+            self.report_progress("Replacing a clone that has timed out")
+                .await;
+        }
     }
 
     async fn start_clone(
@@ -245,7 +274,18 @@ pub(super) fn describe_error(
     }
     let output_tail = worker.session.server.output.take_tail();
     let hint = describe_blocked_probe(worker).unwrap_or_default();
-    BuildError::describe_failure(format_args!("{step}: {error}{hint}"), &output_tail)
+    match BuildError::describe_failure(format_args!("{step}: {error}{hint}"), &output_tail) {
+        BuildError::Function(message) if is_timeout(&error) => BuildError::Timeout(message),
+        error => error,
+    }
+}
+
+/// The lifecycle's only other error is a call out of order, which every clone repeats.
+fn is_timeout(error: &WorkerError) -> bool {
+    matches!(
+        error,
+        WorkerError::RestoreTimeout | WorkerError::HookTimeout(..) | WorkerError::Lifecycle(_)
+    )
 }
 
 pub(super) fn describe_blocked_probe(worker: &Worker) -> Option<String> {

@@ -84,7 +84,7 @@ impl<'a> ProbedClone<'a> {
             };
         }
         match result {
-            Ok(()) | Err(BuildError::Function(_)) => Ok(self.outputs),
+            Ok(()) | Err(BuildError::Function(_) | BuildError::Timeout(_)) => Ok(self.outputs),
             Err(error) => Err(error),
         }
     }
@@ -116,7 +116,8 @@ impl<'a> ProbedClone<'a> {
         };
         if is_error && let Some(hint) = describe_blocked_probe(&worker) {
             let error = describe_error_document(&self.image.log, &body);
-            return Err(BuildError::Function(format!("{step}: {error}{hint}")));
+            // A stalled clone gets the reset before its first write, where others get it after that.
+            return Err(BuildError::Timeout(format!("{step}: {error}{hint}")));
         }
         let (entries, mut sent_bytes) = (output.entries, worker.outbound.take_sent_bytes());
         sent_bytes.extend(worker.sql.iter().flat_map(SqlEndpoint::take_recording));

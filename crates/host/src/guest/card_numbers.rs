@@ -4,21 +4,20 @@
 //! because a mistyped number is as sensitive as a valid one. No format is exempt, since a fraction, a
 //! time or an ID can hold any digits. Only the digits that the host itself gave the worker do not count.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 const MIN_CARD_DIGIT_COUNT: usize = 13;
 /// The width of the zero-padded counter that follows the generation in an SDK's ID.
 const MAX_COUNTER_DIGIT_COUNT: usize = 16;
 /// These join groups of a card's usual sizes. One space or hyphen joins groups of any size.
 const GROUP_SEPARATORS: [&str; 9] = ["  ", " - ", ".", "_", "+", "%20", "\t", "\\t", "\\xa0"];
-/// Unicode's spaces and dashes, which also join such groups, as characters or as `\u` escapes.
-const SEPARATOR_CODE_POINTS: [RangeInclusive<u32>; 5] = [
-    0xa0..=0xa0,
-    0x2000..=0x2015,
-    0x202f..=0x202f,
-    0x2212..=0x2212,
-    0x3000..=0x3000,
-];
+/// Unicode's spaces (Zs) and dashes (Pd), the minus sign and the mark that Japanese keyboards type for
+/// a dash. They also join such groups, as characters or as `\u` escapes.
+const SEPARATOR_CHARACTERS: &str = "\u{a0}\u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\
+    \u{2006}\u{2007}\u{2008}\u{2009}\u{200a}\u{200b}\u{200c}\u{200d}\u{200e}\u{200f}\u{202f}\u{205f}\
+    \u{3000}\u{58a}\u{5be}\u{1400}\u{1806}\u{2010}\u{2011}\u{2012}\u{2013}\u{2014}\u{2015}\u{2e17}\
+    \u{2e1a}\u{2e3a}\u{2e3b}\u{2e40}\u{2e5d}\u{301c}\u{3030}\u{30a0}\u{fe31}\u{fe32}\u{fe58}\u{fe63}\
+    \u{ff0d}\u{10d6e}\u{10ead}\u{2212}\u{30fc}";
 /// Their digits belong to no group, so that the separator beside them joins nothing.
 const SKIPPED_TEMPLATES: [&[u8]; 6] = [
     br"\\",
@@ -106,7 +105,7 @@ fn find_unicode_escape(text: &[u8], index: usize) -> Option<Range<usize>> {
 /// Returns the runs of a card's length whose groups may also have other separators.
 fn find_separated_groups(text: &[u8]) -> Vec<Range<usize>> {
     let mut runs: Vec<(Range<usize>, usize)> = Vec::new();
-    let (mut index, mut previous_group) = (0, 0..0);
+    let (mut index, mut groups) = (0, Vec::new());
     while index < text.len() {
         let is_skipped = |template: &&&[u8]| matches_template(&text[index..], template);
         if let Some(template) = SKIPPED_TEMPLATES.iter().find(is_skipped) {
@@ -118,17 +117,30 @@ fn find_separated_groups(text: &[u8]) -> Vec<Range<usize>> {
         if group.is_empty() {
             continue;
         }
-        match (runs.last_mut()).filter(|_| are_joined(text, &previous_group, &group)) {
+        let is_joined = (groups.last()).is_some_and(|previous| are_joined(text, previous, &group));
+        match runs.last_mut().filter(|_| is_joined) {
             Some((range, digit_count)) => {
                 range.end = group.end;
                 *digit_count += group.len();
             }
             None => runs.push((group.clone(), group.len())),
         }
-        previous_group = group;
+        groups.push(group);
     }
     runs.retain(|(_, digit_count)| *digit_count >= MIN_CARD_DIGIT_COUNT);
-    runs.into_iter().map(|(range, _)| range).collect()
+    let layouts = groups.windows(3).chain(groups.windows(4));
+    let layouts = layouts.filter(|groups| has_card_layout(text, groups));
+    let ranges = layouts.map(|groups| groups[0].start..groups[groups.len() - 1].end);
+    ranges.chain(runs.into_iter().map(|run| run.0)).collect()
+}
+
+/// In a whole card's groups, even a single dot is a separator.
+fn has_card_layout(text: &[u8], groups: &[Range<usize>]) -> bool {
+    let has_separator = |pair: &[Range<usize>]| {
+        &text[pair[0].end..pair[1].start] == b"." || are_joined(text, &pair[0], &pair[1])
+    };
+    let sizes = Vec::from_iter(groups.iter().map(Range::len));
+    matches!(sizes[..], [4, 4, 4, 1..=4] | [4, 6, 4 | 5]) && groups.windows(2).all(has_separator)
 }
 
 fn are_joined(text: &[u8], left: &Range<usize>, right: &Range<usize>) -> bool {
@@ -143,13 +155,13 @@ fn are_joined(text: &[u8], left: &Range<usize>, right: &Range<usize>) -> bool {
 }
 
 fn is_group_separator(gap: &str) -> bool {
-    let code_point = match gap.strip_prefix(r"\u") {
-        Some(digits) => u32::from_str_radix(digits, 16).ok(),
-        None => gap.parse::<char>().ok().map(u32::from),
+    let character = match gap.strip_prefix(r"\u") {
+        Some(digits) => u32::from_str_radix(digits, 16)
+            .ok()
+            .and_then(char::from_u32),
+        None => gap.parse().ok(),
     };
-    let is_listed =
-        |code_point| (SEPARATOR_CODE_POINTS.iter()).any(|range| range.contains(&code_point));
-    GROUP_SEPARATORS.contains(&gap) || code_point.is_some_and(is_listed)
+    GROUP_SEPARATORS.contains(&gap) || character.is_some_and(|c| SEPARATOR_CHARACTERS.contains(c))
 }
 
 /// Matches the start of `text`. In `template`, `d` is a decimal digit and `h` a hexadecimal one.

@@ -18,5 +18,6 @@ pub use api::{Call, HandlerResult, Session, describe_error_document, encode_erro
 pub use function_log::FunctionLog;
 pub use rate_limit::RateLimit;
 pub use recent_logs::RECENT_LOGS;
+pub use redaction::redact_card_numbers;
 pub use response::Response;
 pub use server::{ConnectionId, ServerError};

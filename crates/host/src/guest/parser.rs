@@ -13,6 +13,9 @@ const DISCARDED_FIELDS: [&str; 2] = [
     "\nLambda-Runtime-Function-Error-Body:",
 ];
 
+/// `lambda_runtime` writes its error trailer as a chunk of the body, which starts with this.
+const ERROR_CHUNK_PREFIX: &[u8] = b"Lambda-Runtime-Function-Error-Type: ";
+
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Request {
     pub method: String,
@@ -59,6 +62,7 @@ pub struct RequestParser {
     request: Request,
     chunks: BytesMut,
     expects_continue: bool,
+    is_streaming: bool,
 }
 
 impl RequestParser {
@@ -83,6 +87,8 @@ impl RequestParser {
                 Expected::Chunk(length) => match input.get(length..length + 2) {
                     None => return Ok(None),
                     Some(b"\r\n") => {
+                        self.request.has_error_trailer |=
+                            self.is_streaming && input[..length].starts_with(ERROR_CHUNK_PREFIX);
                         self.chunks.extend_from_slice(&input[..length]);
                         self.expected = Expected::ChunkSize;
                         Some(length + 2)
@@ -139,6 +145,8 @@ impl RequestParser {
                 request.is_last |= value.eq_ignore_ascii_case("close");
             } else if is_named("Expect") {
                 self.expects_continue = true;
+            } else if is_named("Lambda-Runtime-Function-Response-Mode") {
+                self.is_streaming = value.eq_ignore_ascii_case("streaming");
             } else if is_named("Authorization") {
                 request.authorization = Some(value.to_owned());
             } else if is_named("Clonesafe-Reseed-Thread") {
@@ -176,7 +184,7 @@ impl RequestParser {
             return Ok(None);
         };
         let error_name = "Lambda-Runtime-Function-Error-Type";
-        self.request.has_error_trailer = trailers
+        self.request.has_error_trailer |= trailers
             .iter()
             .any(|trailer| trailer.name.eq_ignore_ascii_case(error_name));
         self.expected = Expected::Body(0);

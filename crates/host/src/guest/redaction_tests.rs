@@ -268,6 +268,22 @@ fn redacted_json_number_becomes_a_string() {
 }
 
 #[test]
+fn card_number_with_a_single_dot_or_any_dash_or_space_is_removed() {
+    let dotted_cards = [
+        "4111.1111 1111 1111",
+        "4111-1111.1111-1111",
+        "3782 822463.10005",
+    ];
+    let separators = [
+        "\u{ff0d}", r"\uff0d", "\u{1680}", "\u{205f}", "\u{301c}", "\u{fe63}",
+    ];
+    let cards = separators.map(|separator| group_digits("4111111111111111", separator));
+    for card in cards.iter().map(String::as_str).chain(dotted_cards) {
+        assert_eq!(redact_text(&format!("pan {card};")), "pan [redacted];");
+    }
+}
+
+#[test]
 fn card_number_in_a_fraction_a_timestamp_or_an_id_is_removed() {
     for (text, expected) in [
         ("paid 10.004111111111111111", "paid 10.[redacted]"),

@@ -32,7 +32,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 
 use self::connection::{Connection, Handshake};
-use self::delivery::{DELIVERY_TIMEOUT, Delivery, PendingDeliveries};
+pub use self::delivery::PendingDeliveries;
+use self::delivery::{DELIVERY_TIMEOUT, Delivery};
 use self::guest_socket::{GuestSocket, read_addresses};
 use self::peer::Peer;
 use self::relay::{Recording, Relay};
@@ -286,7 +287,7 @@ impl Outbound {
             None => {}
         }
         // Without room, the SYN is dropped, as by a full backlog, and the guest retransmits it.
-        if !self.is_open {
+        if !self.is_open || self.routes.deliveries.revocation.is_cancelled() {
             socket.get_ref().refuse_connection(&segment);
         } else if self.make_room() {
             self.start_handshake(socket, route_index, segment);
@@ -366,6 +367,7 @@ impl Outbound {
         let _ = relay_sender.send(Relay {
             guest,
             epoch: self.epoch.clone(),
+            revocation: self.routes.deliveries.revocation.clone(),
             recording: (self.recordings.as_ref()).map(|recordings| recordings[index].clone()),
             target: self.routes.targets[index].1.clone(),
             worker_end: Some(worker_end),

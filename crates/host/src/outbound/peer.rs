@@ -95,6 +95,11 @@ impl Peer {
         }
     }
 
+    /// Makes the drop a reset also after [`Self::close_direction`].
+    pub fn discard_queue_at_close(&self) {
+        let _ = self.stream.set_zero_linger();
+    }
+
     pub fn close_direction(&self) {
         let _ = sockopt::set_socket_linger(&self.stream, None);
         let _ = rustix::net::shutdown(&self.stream, Shutdown::Write);

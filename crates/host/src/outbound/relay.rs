@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::delivery::{DELIVERY_TIMEOUT, Delivery};
 use super::guest_socket::GuestSocket;
@@ -54,6 +55,7 @@ impl Recording {
 pub struct Relay {
     pub guest: Arc<GuestSocket>,
     pub epoch: Arc<Epoch>,
+    pub revocation: CancellationToken,
     pub recording: Option<Arc<Recording>>,
     pub target: Arc<Target>,
     /// Receives the guest's last bytes, unless the connection has ended by then.
@@ -72,9 +74,12 @@ impl Relay {
         let mut delivery = tokio::select! {
             biased;
             Some(Ok(delivery)) = worker_end => delivery,
+            () = self.revocation.cancelled() => {
+                self.guest.peer.discard_queue_at_close();
+                return upstream.discard_queue_at_close();
+            }
             () = self.exchange_bytes(&upstream, &mut unsent_bytes) => return,
         };
-        let revocation = delivery.pending.revocation.clone();
         let deliver = async {
             self.guest.read_final_bytes(&mut delivery).await;
             delivery.send_bytes(&upstream, unsent_bytes).await
@@ -88,7 +93,10 @@ impl Relay {
             biased;
             () = self.epoch.wait_for_end() => "the host's lease has ended",
             () = lease_expiry => "the host's lease has ended",
-            () = revocation.cancelled() => "the version is revoked",
+            () = self.revocation.cancelled() => {
+                upstream.discard_queue_at_close();
+                "the version is revoked"
+            }
             result = timeout(DELIVERY_TIMEOUT, deliver) => match result {
                 Ok(true) => return,
                 Ok(false) => "the connection failed",

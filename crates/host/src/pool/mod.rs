@@ -122,6 +122,7 @@ impl Pool {
             execution_time: request.version.get_execution_time(),
             max_wait: queue_deadline - now,
             skips_idle_workers: request.requires_new_worker,
+            is_read_only: request.options.is_read_only(),
         };
         let (reply, mut receiver) = oneshot::channel();
         let invocation = Invocation { request, reply };
@@ -154,8 +155,18 @@ impl Pool {
     }
 
     /// Returns the ticket if the worker became idle.
-    fn offer_worker(self: &Arc<Self>, worker: IdleWorker, slot_index: u32) -> Option<Ticket> {
-        match self.update_scheduler(|scheduler| scheduler.offer_worker(worker, slot_index)) {
+    fn offer_worker(
+        self: &Arc<Self>,
+        worker: IdleWorker,
+        slot_index: u32,
+        is_reader: bool,
+    ) -> Option<Ticket> {
+        let is_read = |invocation: &Invocation| invocation.request.options.is_read_only();
+        let placement = self.update_scheduler(|scheduler| match is_reader {
+            true => scheduler.offer_reader(worker, slot_index, is_read),
+            false => scheduler.offer_worker(worker, slot_index),
+        });
+        match placement {
             Placement::Idle(ticket) => return Some(ticket),
             Placement::Assigned(invocation, worker) => assign_invocation(invocation, worker),
             Placement::Evicted => {}

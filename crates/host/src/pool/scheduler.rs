@@ -48,6 +48,7 @@ pub struct Demand {
     /// The typical duration of the version's hooks and handler.
     pub execution_time: Duration,
     pub skips_idle_workers: bool,
+    pub is_read_only: bool,
 }
 
 pub struct Usage {
@@ -65,7 +66,7 @@ pub enum Admission<Request, Worker> {
 pub enum Placement<Request, Worker> {
     Assigned(Request, Worker),
     Idle(Ticket),
-    /// The worker was dropped in favor of another version.
+    /// The worker was dropped in favor of another version, or of a write.
     Evicted,
 }
 
@@ -77,6 +78,8 @@ struct VersionState<Request, Worker> {
     parked: BTreeMap<Ticket, Request>,
     /// Workers with their slot indexes.
     idle: BTreeMap<Ticket, (Worker, u32)>,
+    /// The same for the workers that can serve only reads.
+    idle_readers: BTreeMap<Ticket, (Worker, u32)>,
     worker_count: usize,
     start_count: usize,
     reuses_workers: bool,
@@ -136,13 +139,18 @@ impl<Request, Worker> Scheduler<Request, Worker> {
             queued_bytes: 0,
             parked: BTreeMap::new(),
             idle: BTreeMap::new(),
+            idle_readers: BTreeMap::new(),
             worker_count: 0,
             start_count: 0,
             reuses_workers: false,
             meter: QueueMeter::new(now),
         });
+        let idle = match demand.is_read_only && !version.idle_readers.is_empty() {
+            true => &mut version.idle_readers,
+            false => &mut version.idle,
+        };
         if !demand.skips_idle_workers
-            && let Some((_, (worker, _))) = version.idle.pop_last()
+            && let Some((_, (worker, _))) = idle.pop_last()
         {
             return Admission::Assigned(request, worker);
         }
@@ -198,7 +206,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         if self.is_full() {
             self.evict_oldest_idle_worker()?;
         }
-        let request = self.take_oldest_request(version_id)?;
+        let request = self.take_oldest_request(version_id, |_| true)?;
         let version = self.versions.get_mut(&version_id)?;
         version.worker_count += 1;
         version.start_count += 1;
@@ -254,26 +262,57 @@ impl<Request, Worker> Scheduler<Request, Worker> {
         self.slots.release_index(slot_index);
     }
 
-    /// Takes a worker that is ready for a request.
+    /// Takes a worker that is ready for any request.
     pub fn offer_worker(&mut self, worker: Worker, slot_index: u32) -> Placement<Request, Worker> {
+        self.place_worker(worker, slot_index, None)
+    }
+
+    /// Takes a worker that is ready, and may serve only the requests for which `is_read` holds.
+    pub fn offer_reader(
+        &mut self,
+        worker: Worker,
+        slot_index: u32,
+        is_read: fn(&Request) -> bool,
+    ) -> Placement<Request, Worker> {
+        self.place_worker(worker, slot_index, Some(is_read))
+    }
+
+    fn place_worker(
+        &mut self,
+        worker: Worker,
+        slot_index: u32,
+        is_read: Option<fn(&Request) -> bool>,
+    ) -> Placement<Request, Worker> {
         let Some(&version_id) = self.counted_slots.get(&slot_index) else {
             return Placement::Evicted;
         };
-        if self.exceeds_fair_share(version_id) {
+        let can_serve = |request: &Request| is_read.is_none_or(|is_read| is_read(request));
+        let version = &self.versions[&version_id];
+        // Readers with a standing queue would otherwise keep a full host from every write.
+        let blocks_write = self.is_full()
+            && self.has_startable_requests()
+            && (version.queue.values().next()).is_some_and(|(request, _)| !can_serve(request));
+        if blocks_write || self.exceeds_fair_share(version_id) {
             self.uncount_slot(slot_index);
             return Placement::Evicted;
         }
         // A parked request is older than any queued one.
         let parked = self.versions.get_mut(&version_id).and_then(|version| {
             version.reuses_workers = true;
-            Some(version.parked.pop_first()?.1)
+            let mut requests = version.parked.iter();
+            let ticket = *requests.find(|(_, request)| can_serve(request))?.0;
+            version.parked.remove(&ticket)
         });
-        if let Some(request) = parked.or_else(|| self.take_oldest_request(version_id)) {
+        if let Some(request) = parked.or_else(|| self.take_oldest_request(version_id, can_serve)) {
             return Placement::Assigned(request, worker);
         }
         let ticket = self.issue_ticket();
         if let Some(version) = self.versions.get_mut(&version_id) {
-            version.idle.insert(ticket, (worker, slot_index));
+            let idle = match is_read {
+                Some(_) => &mut version.idle_readers,
+                None => &mut version.idle,
+            };
+            idle.insert(ticket, (worker, slot_index));
         }
         Placement::Idle(ticket)
     }
@@ -281,12 +320,14 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     pub fn withdraw_worker(&mut self, version_id: u64, ticket: Ticket) {
         if let Some(version) = self.versions.get_mut(&version_id) {
             version.idle.remove(&ticket);
+            version.idle_readers.remove(&ticket);
         }
     }
 
     pub fn drop_idle_workers(&mut self, version_id: u64) {
         if let Some(version) = self.versions.get_mut(&version_id) {
             version.idle.clear();
+            version.idle_readers.clear();
         }
     }
 
@@ -304,7 +345,7 @@ impl<Request, Worker> Scheduler<Request, Worker> {
 
     pub fn count_idle_workers(&self, version_id: u64) -> usize {
         let version = self.versions.get(&version_id);
-        version.map_or(0, |version| version.idle.len())
+        version.map_or(0, |version| version.idle.len() + version.idle_readers.len())
     }
 
     fn issue_ticket(&mut self) -> Ticket {
@@ -334,16 +375,22 @@ impl<Request, Worker> Scheduler<Request, Worker> {
     }
 
     fn evict_oldest_idle_worker(&mut self) -> Option<()> {
-        let idle_sets = self.versions.values_mut().map(|version| &mut version.idle);
+        let idle_sets = (self.versions.values_mut())
+            .flat_map(|version| [&mut version.idle, &mut version.idle_readers]);
         let oldest_entries = idle_sets.filter_map(BTreeMap::first_entry);
         let (_, slot_index) = oldest_entries.min_by_key(|entry| *entry.key())?.remove();
         self.uncount_slot(slot_index);
         Some(())
     }
 
-    fn take_oldest_request(&mut self, version_id: u64) -> Option<Request> {
+    fn take_oldest_request(
+        &mut self,
+        version_id: u64,
+        can_serve: impl Fn(&Request) -> bool,
+    ) -> Option<Request> {
         let version = self.versions.get_mut(&version_id)?;
-        let ticket = *version.queue.first_key_value()?.0;
+        let mut requests = version.queue.iter();
+        let ticket = *requests.find(|(_, (request, _))| can_serve(request))?.0;
         version.meter.record_service();
         self.remove_request(version_id, ticket)
     }

@@ -33,6 +33,7 @@ fn create_demand(version_id: u64) -> Demand {
         max_wait: Duration::from_secs(5),
         execution_time: Duration::ZERO,
         skips_idle_workers: false,
+        is_read_only: false,
     }
 }
 
@@ -83,6 +84,56 @@ fn most_recently_used_worker_is_assigned_unless_a_new_one_is_required() {
         submit_demand(&mut scheduler, &demand),
         Admission::Queued(_)
     ));
+}
+
+/// A read has the serial number 1.
+fn submit_read(scheduler: &mut TestScheduler) -> Admission<(u64, usize), u32> {
+    let demand = Demand {
+        is_read_only: true,
+        ..create_demand(1)
+    };
+    scheduler.submit_request((1, 1), &demand, Instant::now())
+}
+
+fn offer_reader(scheduler: &mut TestScheduler, slot: u32) -> Placement<(u64, usize), u32> {
+    scheduler.offer_reader(slot, slot, |request| request.1 == 1)
+}
+
+#[test]
+fn reader_gets_reads_first_and_never_a_write() {
+    let mut scheduler = create_full_scheduler(&[]);
+    offer_reader(&mut scheduler, 0);
+    scheduler.offer_worker(1, 1);
+    for expected in [0, 1] {
+        let admission = submit_read(&mut scheduler);
+        assert!(matches!(admission, Admission::Assigned(_, slot) if slot == expected));
+    }
+    offer_reader(&mut scheduler, 0);
+    submit_requests(&mut scheduler, 1, 2);
+    let (write, _) = scheduler.take_start().unwrap();
+    assert_eq!(scheduler.count_idle_workers(1), 0, "no reader was evicted");
+    scheduler.park_request(1, write);
+
+    scheduler.allow_starts(false, Instant::now());
+    submit_read(&mut scheduler);
+    let placement = offer_reader(&mut scheduler, 1);
+    assert!(matches!(placement, Placement::Assigned((1, 1), 1)));
+    assert!(matches!(
+        offer_reader(&mut scheduler, 2),
+        Placement::Idle(_)
+    ));
+}
+
+#[test]
+fn reader_on_a_full_host_yields_its_slot_to_an_older_write() {
+    let mut scheduler = create_full_scheduler(&[]);
+    submit_requests(&mut scheduler, 1, 1);
+    submit_read(&mut scheduler);
+    assert!(matches!(
+        offer_reader(&mut scheduler, 0),
+        Placement::Evicted
+    ));
+    assert_eq!(scheduler.take_start().unwrap().0, (1, 0));
 }
 
 #[test]

@@ -455,9 +455,12 @@ impl WorkerTask {
         }
         // The guest reports its background work when it becomes ready.
         self.worker.take_if(|worker| !worker.is_reusable());
-        self.worker.as_ref()?;
+        let is_reader = self.worker.as_ref()?.is_reader();
         let (sender, receiver) = oneshot::channel();
-        let ticket = self.slot.pool.offer_worker(sender, self.slot.index);
+        let ticket = self
+            .slot
+            .pool
+            .offer_worker(sender, self.slot.index, is_reader);
         // The flag is read after the offer, so that either this task or the cache sees both.
         if self.version.is_retired.load(Ordering::SeqCst) {
             self.slot.pool.terminate_idle_workers(self.version.id);

@@ -6,8 +6,8 @@
 use std::fmt;
 
 use bytes::Bytes;
-use clonesafe_protocol::http_response::parse_status;
-use clonesafe_protocol::rpc::HttpConfig;
+use clonesafe_protocol::http_response::{DECLINE_STATUS, can_discard_status, parse_status};
+use clonesafe_protocol::rpc::FunctionConfig;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
@@ -34,26 +34,72 @@ const HTTP_EVENT_MEMBERS: [&[&str]; 10] = [
 /// The first member with a number has the status. Lambda@Edge uses the last one.
 const STATUS_MEMBERS: [&str; 3] = ["statusCode", "response/httpStatusCode", "status"];
 
-/// Returns the status of `response` if it must not commit. `config` is the manifest's `[http]`.
-pub fn find_error_status(
-    config: Option<&HttpConfig>,
-    event: &[u8],
-    response: &[u8],
-) -> Option<u32> {
-    let status = match serde_json::from_slice::<IgnoredAny>(response) {
-        Ok(_) => find_status(response),
-        // Python's encoders write these words, at which the search would end.
-        Err(_) => {
-            let text = String::from_utf8_lossy(response);
-            find_status(text.replace("NaN", "0").replace("Infinity", "0").as_bytes())
+/// Which statuses of a version commit.
+#[derive(Default)]
+pub struct StatusRule {
+    /// The list of the manifest's `[http]`.
+    commit_statuses: Option<Vec<u32>>,
+    is_strict: bool,
+}
+
+/// What an execution would commit besides its response.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effects {
+    /// A route's read, which stores nothing.
+    ReadOnly,
+    Empty,
+    /// Entries, messages or SQL.
+    Writes,
+}
+
+impl StatusRule {
+    pub fn new(config: &FunctionConfig) -> Self {
+        Self {
+            commit_statuses: (config.http.as_ref()).map(|http| http.commit_statuses.clone()),
+            is_strict: config.has_strict_statuses,
         }
-    }?;
-    let is_error = match config {
-        Some(config) => (400..600).contains(&status) && !config.commit_statuses.contains(&status),
-        None => (500..600).contains(&status),
-    };
-    let has_members = |paths: &[&str]| paths.iter().all(|path| find_value(event, path).is_some());
-    (is_error && HTTP_EVENT_MEMBERS.into_iter().any(has_members)).then_some(status)
+    }
+
+    /// Returns the status of `response` if it must not commit.
+    pub fn find_error_status(
+        &self,
+        effects: Effects,
+        event: &[u8],
+        response: &[u8],
+    ) -> Option<u32> {
+        let (member, status) = match serde_json::from_slice::<IgnoredAny>(response) {
+            Ok(_) => find_status(response),
+            // Python's encoders write these words, at which the search would end.
+            Err(_) => {
+                let text = String::from_utf8_lossy(response);
+                find_status(text.replace("NaN", "0").replace("Infinity", "0").as_bytes())
+            }
+        }?;
+        let has_members =
+            |paths: &[&str]| paths.iter().all(|path| find_value(event, path).is_some());
+        // To a route, JSON without `statusCode` is the body of a 200.
+        let is_route_body = || {
+            member != "statusCode" && self.commit_statuses.is_some() && has_members(&["rawPath"])
+        };
+        let is_error = self.is_error_status(status, effects)
+            && HTTP_EVENT_MEMBERS.into_iter().any(has_members)
+            && !is_route_body();
+        is_error.then_some(status)
+    }
+
+    fn is_error_status(&self, status: u32, effects: Effects) -> bool {
+        match &self.commit_statuses {
+            // A read has nothing to discard, so its 4xx need not cost a worker.
+            Some(listed) if effects != Effects::ReadOnly => {
+                let is_exempt = listed.contains(&status) || (status < 400 && !self.is_strict);
+                can_discard_status(status) && !is_exempt
+            }
+            None if self.is_strict && effects == Effects::Writes => {
+                (400..600).contains(&status) && status != DECLINE_STATUS
+            }
+            _ => (500..600).contains(&status),
+        }
+    }
 }
 
 /// Returns the error document. It includes `response` if that is JSON.
@@ -68,8 +114,10 @@ pub fn encode_status_error(status: u32, response: &[u8]) -> Bytes {
     format!(r#"{{"errorType":"Function.HttpErrorStatus",{fields}}}"#).into()
 }
 
-fn find_status(response: &[u8]) -> Option<u32> {
-    (STATUS_MEMBERS.iter()).find_map(|path| parse_status(find_value(response, path)?))
+/// Returns the path of the status in `response`, and the status.
+fn find_status(response: &[u8]) -> Option<(&'static str, u32)> {
+    (STATUS_MEMBERS.into_iter())
+        .find_map(|path| Some((path, parse_status(find_value(response, path)?)?)))
 }
 
 /// Returns text that starts with the value at `path`, where `0` selects an array's first element.
@@ -138,7 +186,11 @@ mod tests {
             ("[500]", None),
             ("", None),
         ] {
-            let status = find_error_status(None, EVENT, response.as_bytes());
+            let status = StatusRule::default().find_error_status(
+                Effects::Writes,
+                EVENT,
+                response.as_bytes(),
+            );
             assert_eq!(status, expected, "{response}");
             let document = encode_status_error(500, response.as_bytes());
             serde_json::from_slice::<IgnoredAny>(&document).unwrap();
@@ -156,7 +208,11 @@ mod tests {
             (r#"{"method": "card", "body": {"httpMethod": 1}}"#, false),
             ("httpMethod", false),
         ] {
-            let status = find_error_status(None, event.as_bytes(), br#"{"statusCode":500}"#);
+            let status = StatusRule::default().find_error_status(
+                Effects::Writes,
+                event.as_bytes(),
+                br#"{"statusCode":500}"#,
+            );
             assert_eq!(status.is_some(), is_http, "{event}");
         }
     }

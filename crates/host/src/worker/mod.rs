@@ -21,6 +21,8 @@ use clonesafe_protocol::lambda::is_valid_trace_header;
 use clonesafe_protocol::rpc::{RouteMode, StagedMessage};
 use clonesafe_sql_endpoint::{ImageSessions, SqlClient, SqlEndpoint, UsedTransaction};
 use execution::{Execution, StagingError};
+use http_status::Effects;
+pub use http_status::StatusRule;
 pub use lifecycle::LifecycleLimits;
 use lifecycle::{Input, Lifecycle, State, Termination};
 pub use outbox::describe_calls;
@@ -128,6 +130,8 @@ pub struct Worker {
     event: Bytes,
     route_mode: Option<RouteMode>,
     has_uncommitted_execution: bool,
+    /// The last handler of a write has failed, or its status was discarded.
+    has_failed_write: bool,
     has_background_work: bool,
     are_threads_held: bool,
     /// Fires no later than the lifecycle's deadline. A warm invocation does not have to move it.
@@ -188,6 +192,7 @@ impl Worker {
             event: Bytes::new(),
             route_mode: None,
             has_uncommitted_execution: false,
+            has_failed_write: false,
             has_background_work: false,
             are_threads_held: version.image.holds_threads(),
         };
@@ -260,6 +265,9 @@ impl Worker {
         if options.is_probe {
             response = response.add_header("Clonesafe-Probe", true);
         }
+        if self.has_failed_write && !options.is_probe {
+            response = response.add_header("Clonesafe-Previous-Failure", true);
+        }
         if !options.traceparent.is_empty() {
             response = response.add_header("traceparent", &options.traceparent);
         }
@@ -282,10 +290,16 @@ impl Worker {
     pub async fn wait_for_output(&mut self) -> Result<HandlerOutput, WorkerError> {
         loop {
             if let Some(mut output) = self.handle_next_event().await? {
+                // The kernel can kill only a child, whose failure the result may report.
+                if let Some(violation) = self.process.find_violation() {
+                    return Err(WorkerError::Exited(ExitReason::ExceededLimit(violation)));
+                }
                 if let Some(sql) = &self.sql {
                     output.transaction = sql.end_invocation().await;
                 }
                 self.apply_http_status(&mut output);
+                self.has_failed_write = matches!(output.result, HandlerResult::Error(_))
+                    && self.route_mode != Some(RouteMode::Read);
                 return self.check_lease().map(|()| output);
             }
         }
@@ -326,13 +340,19 @@ impl Worker {
 
     /// SQL joins whichever invocation is running. So any thread, task or child process of an
     /// execution that did not commit could commit its writes with the worker's next request.
-    /// Staged entries cannot, because each call names its execution.
+    /// Staged entries name their execution, and the runtimes check the use of a stored context.
     pub fn is_reusable(&self) -> bool {
         self.sql.as_ref().is_none_or(|sql| {
             let is_uncommitted =
                 self.has_uncommitted_execution && !is_injected("reuse_uncommitted_worker");
             !(is_uncommitted || self.has_background_work || sql.is_worker_inconsistent())
         })
+    }
+
+    /// Work that a read has left behind could write during a later request, so a worker that has
+    /// served a read serves only reads.
+    pub fn is_reader(&self) -> bool {
+        self.route_mode == Some(RouteMode::Read) && !is_injected("give_writes_to_readers")
     }
 
     fn start_guest(&mut self, pending_call: ConnectionId) -> Result<(), WorkerError> {
@@ -483,18 +503,21 @@ impl Worker {
         {
             output.result = HandlerResult::Error(document);
         }
-        // A read has nothing to discard, so its 4xx need not cost a worker.
-        let config =
-            (self.version.http.as_ref()).filter(|_| self.route_mode != Some(RouteMode::Read));
+        let has_writes = !output.entries.is_empty()
+            || !output.messages.is_empty()
+            || output.transaction.is_some();
+        let effects = match self.route_mode {
+            Some(RouteMode::Read) => Effects::ReadOnly,
+            _ if has_writes => Effects::Writes,
+            _ => Effects::Empty,
+        };
         let event = std::mem::take(&mut self.event);
         if let HandlerResult::Response(body) = &output.result
-            && let Some(status) = http_status::find_error_status(config, &event, body)
+            && let Some(status) =
+                (self.version.status_rule).find_error_status(effects, &event, body)
             && !is_injected("ignore_http_status")
         {
-            if !output.entries.is_empty()
-                || !output.messages.is_empty()
-                || output.transaction.is_some()
-            {
+            if has_writes {
                 let generation = self.get_grant().claims.generation;
                 let text = format!("HTTP status {status} discarded a handler's entries and SQL");
                 self.version.log.report_failure(Some(generation), text);

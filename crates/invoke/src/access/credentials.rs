@@ -133,12 +133,12 @@ impl CredentialDirectory {
         }
         let now = Instant::now();
         let look_up = |snapshots: &[Snapshot]| {
-            Some(
-                find_recent(snapshots, now, PROPAGATION_DELAY)?
-                    .by_key_id
-                    .get(key_id)
-                    .cloned(),
-            )
+            let newest = find_recent(snapshots, now, PROPAGATION_DELAY)?;
+            match newest.by_key_id.get(key_id) {
+                Some(credential) => Some(Some(Arc::clone(credential))),
+                // A creation succeeds while another cell is down, so only cell 0 has every credential.
+                None => find_recent(&snapshots[..1], now, PROPAGATION_DELAY).map(|_| None),
+            }
         };
         if let Some(credential) = look_up(&self.snapshots.borrow()) {
             return Ok(credential);
@@ -287,6 +287,17 @@ mod tests {
             !directory.has_ended(&directory.api_token),
             "the API token needs the database"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_cell_0_shows_that_a_credential_is_unknown() {
+        let (directory, key_id) = (CredentialDirectory::new(b"token", 2), generate_key_pair().0);
+        for (cell_index, is_decided) in [(1, false), (0, true)] {
+            (directory.snapshots)
+                .send_modify(|snapshots| snapshots[cell_index].polled_at = Some(Instant::now()));
+            let result = directory.find_credential(&key_id, Instant::now()).await;
+            assert_eq!(matches!(result, Ok(None)), is_decided, "cell {cell_index}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

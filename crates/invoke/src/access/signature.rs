@@ -17,7 +17,8 @@ const QUERY_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'~');
 const PATH_ESCAPES: &AsciiSet = &QUERY_ESCAPES.remove(b'/');
 /// These change what a request does, so each must be signed if it is present.
-const PROTECTED_HEADERS: [&str; 6] = [
+const PROTECTED_HEADERS: [&str; 7] = [
+    "clonesafe-delay-seconds",
     "host",
     "idempotency-key",
     "x-amz-date",
@@ -200,6 +201,8 @@ impl SignedContent<'_> {
 }
 
 fn normalize_query(query: &str) -> String {
+    // Handlers and management routes get `+` as a space.
+    let query = query.replace('+', "%20");
     let encode =
         |text| percent_encode(&Vec::from_iter(percent_decode_str(text)), QUERY_ESCAPES).to_string();
     let pairs = query
@@ -289,6 +292,21 @@ mod tests {
                     .is_err()
             );
         }
+    }
+
+    #[test]
+    fn unsigned_delay_is_refused() {
+        let mut request = build_request();
+        (request.headers).insert("clonesafe-delay-seconds", 7_776_000.into());
+        assert!(!is_accepted(PARAMETERS, &request));
+    }
+
+    #[test]
+    fn plus_in_a_query_is_signed_as_a_space() {
+        assert_eq!(
+            normalize_query("phone=%2B64&name=Ana+Lee"),
+            "name=Ana%20Lee&phone=%2B64"
+        );
     }
 
     proptest! {

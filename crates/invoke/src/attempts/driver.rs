@@ -13,18 +13,21 @@ use clonesafe_protocol::rpc::{InvokeRequest, RouteCall};
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::attempt::{Action, Attempt, Conditions};
 use super::backlog_entry::BacklogEntry;
 use super::dispatch::{Dispatch, finish_dispatch};
-use super::outcome::{AttemptResult, DispatchResult, LookupResult};
+use super::outcome::{AttemptResult, DispatchResult, LookupResult, MIN_STALL_DURATION};
 use super::{Invocation, Invoker};
-use crate::routing::{BudgetKind, Host, Route, Selection};
+use crate::routing::{BudgetKind, Host, Route, RoutingTable, Selection};
 
 const RESPONSE_MARGIN: Duration = TimeBudget::DEFAULT.get_gap(Stage::Dispatch, Stage::Attempt);
 
-struct AttemptView {
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+struct AttemptView<'a> {
+    routing: &'a RoutingTable,
     route: Arc<Route>,
     /// The host of each dispatch, by dispatch index. `None` if no host was left to select.
     hosts: Vec<Option<Arc<Host>>>,
@@ -32,14 +35,14 @@ struct AttemptView {
     is_delivery: bool,
 }
 
-impl AttemptView {
+impl AttemptView<'_> {
     fn is_tried(&self, host: &Host) -> bool {
         let mut tried_hosts = self.hosts.iter().flatten();
         tried_hosts.any(|tried_host| tried_host.get_key() == host.get_key())
     }
 }
 
-impl Conditions for AttemptView {
+impl Conditions for AttemptView<'_> {
     fn has_available_host(&self) -> bool {
         !self.backlog.is_waiting() && self.route.has_available_host()
     }
@@ -54,7 +57,9 @@ impl Conditions for AttemptView {
 
     fn get_unresponsive_duration(&self, dispatch_index: usize) -> Option<Duration> {
         let host = self.hosts[dispatch_index].as_ref()?;
-        host.get_unresponsive_duration()
+        // A replacement would exceed `max_concurrency` while that host can still run the handler.
+        (host.get_unresponsive_duration())
+            .filter(|_| !self.is_delivery || !self.routing.has_lease(host))
     }
 
     fn acquire_token(&self, kind: BudgetKind) -> bool {
@@ -75,7 +80,9 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
     let start_time = Instant::now();
     let dispatch_deadline = *deadline - RESPONSE_MARGIN;
     let mut attempt = Attempt::new(*deadline - start_time, invocation.is_request_id_new);
+    let mut has_host_stalled = false;
     let mut view = AttemptView {
+        routing,
         route: Arc::clone(&invocation.route),
         hosts: Vec::new(),
         is_delivery: is_message_id(key.attempt_id),
@@ -85,7 +92,7 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
     let mut dispatches = FuturesUnordered::new();
     let mut lookup = pin!(Fuse::terminated());
     let mut timer = response_margin.create_timer(*deadline);
-    let start_dispatch = |view: &AttemptView, requires_new_worker, is_speculative| {
+    let start_dispatch = |view: &AttemptView<'_>, requires_new_worker, is_speculative| {
         let call = (view.route).start_call(requires_new_worker, |host| view.is_tried(host))?;
         let timeout = dispatch_deadline - Instant::now();
         let mut version_id = view.route.get_version_id();
@@ -146,7 +153,11 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                     .record_outcome(&view.route, &key.request_id, &outcome);
                 let has_dispatched = !view.hosts.is_empty();
                 return AttemptResult {
-                    outcome,
+                    outcome: if has_host_stalled {
+                        outcome.excuse_timeout()
+                    } else {
+                        outcome
+                    },
                     has_dispatched,
                 };
             }
@@ -165,8 +176,20 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                     continue;
                 };
                 view.backlog.record_dispatch();
-                let result = finish_dispatch(dispatch);
-                dispatches.push(result.map(move |result| (index, result)));
+                let delivery_host = view
+                    .is_delivery
+                    .then(|| Arc::clone(dispatch.call.get_host()));
+                dispatches.push(async move {
+                    let result = finish_dispatch(dispatch).await;
+                    if let (Some(host), DispatchResult::Disconnected(_)) = (delivery_host, &result)
+                    {
+                        // Its handler can run until the deadline, or until the host's lease ends.
+                        while routing.has_lease(&host) {
+                            Box::pin(sleep(MEMBERSHIP_POLL_INTERVAL)).await;
+                        }
+                    }
+                    (index, result)
+                });
             }
             Action::WaitUntil(time) => tokio::select! {
                 biased;
@@ -184,6 +207,8 @@ pub async fn run_attempt(invoker: &Invoker, invocation: &Invocation) -> AttemptR
                 }
                 () = view.backlog.wait_for_admission() => attempt.request_poll(),
                 () = timer.wait_for_tick(start_time + time) => {
+                    let has_stalled = |host: &Arc<Host>| host.get_unresponsive_duration() >= Some(MIN_STALL_DURATION);
+                    has_host_stalled |= view.is_delivery && view.hosts.last().into_iter().flatten().any(has_stalled);
                     // Hosts unload a version soon after a deploy supersedes it.
                     let selection = routing.get_cached_route(invocation.get_target());
                     if let Some(Selection::Route(route)) = selection {

@@ -21,12 +21,12 @@ use clonesafe_protocol::messages::is_message_id;
 use clonesafe_protocol::rpc::{RequestKey, RouteMode};
 use clonesafe_transport::ReplicaSet;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::Instant;
 
 use self::database_clock::DatabaseClock;
 use self::lookup::LedgerLookup;
-pub use self::outcome::{Acknowledgement, Outcome};
+pub use self::outcome::{Acknowledgement, MIN_STALL_DURATION, Outcome};
 use self::outcome::{AttemptResult, LookupResult};
 use self::response_margin::ResponseMargin;
 use crate::admission::AdmissionPermit;
@@ -47,8 +47,9 @@ pub struct Invocation {
     pub aws_trace_header: String,
     /// Set for the request of an HTTP route.
     pub route_mode: Option<RouteMode>,
-    /// Held while the attempt runs, also after its client has disconnected.
+    /// Both permits are held while the attempt runs, also after its client has disconnected.
     pub _admission_permit: AdmissionPermit,
+    pub _cell_permit: Option<OwnedSemaphorePermit>,
     pub route: Arc<Route>,
     pub deadline: Instant,
 }
@@ -61,6 +62,8 @@ struct CoalescingKey {
     /// A handler's result can depend on it.
     caller: String,
     payload_digest: Bytes,
+    /// The canonical encoding of one payload can be the bytes of another, which is not JSON.
+    is_digest_canonical: bool,
     qualifier: Option<u32>,
     /// A delivery fails if its message is cancelled.
     message_id: Option<u64>,
@@ -74,6 +77,7 @@ impl Invocation {
             request_id: self.key.request_id.clone(),
             caller: self.key.caller.clone(),
             payload_digest: digest.unwrap_or(&self.key.payload_digest).clone(),
+            is_digest_canonical: digest.is_some(),
             qualifier: self.qualifier,
             message_id: Some(self.key.attempt_id).filter(|id| is_message_id(*id)),
         }

@@ -1,7 +1,10 @@
 //! What a dispatch, a lookup and a whole attempt can end in.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use clonesafe_protocol::rpc::{PhaseTiming, StoredResponse};
+use serde_json::Value;
 
 /// A committed response.
 #[derive(Clone, Debug, PartialEq)]
@@ -52,6 +55,25 @@ pub enum Outcome {
     Unavailable(String),
     /// A dispatch was still running at the deadline.
     TimedOut,
+}
+
+/// A dependency that is silent for this long can be the cause of a handler's timeout.
+pub const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
+
+impl Outcome {
+    /// Turns a handler's timeout into an outage, for a delivery during which a dependency has stalled.
+    pub fn excuse_timeout(self) -> Self {
+        let is_timeout = |body: &[u8]| {
+            serde_json::from_slice::<Value>(body)
+                .is_ok_and(|document| document["errorType"] == "Sandbox.Timedout")
+        };
+        match self {
+            Self::FunctionError { document, .. } if is_timeout(&document.body) => {
+                Self::Unavailable("the handler timed out during a stall".to_owned())
+            }
+            outcome => outcome,
+        }
+    }
 }
 
 #[derive(Clone)]

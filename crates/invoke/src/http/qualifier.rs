@@ -69,6 +69,10 @@ pub(crate) async fn find_destination(
             let error = VersionError::FunctionNotFound(name());
             return Ok(Destination::ReplayOnly(error.into()));
         }
+        Err(RouteError::CatalogOutdated) => {
+            let cause = format!("cell {} waits for the catalog", cell.index);
+            return Ok(Destination::ReplayOnly(ApiError::OutcomeUnknown(cause)));
+        }
         Err(RouteError::DatabaseUnavailable) => return Err(create_outage_error()),
     };
     if let (Selection::InactiveVersion, Some(number)) = (&selection, target.qualifier) {

@@ -1,17 +1,22 @@
 //! An invocation's request ID, and what its headers say about earlier attempts.
 
-use axum::extract::Request;
+use std::sync::Arc;
+
+use axum::extract::{RawPathParams, Request};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, RequestExt};
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::identifiers::is_valid_request_id;
 use uuid::Uuid;
 
+use super::qualifier::split_function_reference;
 use super::user_agent::has_unique_invocation_ids;
 use crate::access::{Credential, SIGNATURE_SCHEME};
 use crate::error::{ApiError, COMMITTED};
+use crate::state::InvokePath;
 
 pub(super) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(super) const EXECUTION_NAME: &str = "X-Amz-Durable-Execution-Name";
@@ -45,12 +50,27 @@ pub struct RequestId {
 pub type ParsedRequestId = Result<RequestId, String>;
 
 /// Precedes the authorization, so that its errors have the request ID too.
-pub async fn identify_request(mut request: Request, next: Next) -> Response {
+pub async fn identify_request(
+    Extension(invoke_path): Extension<Arc<InvokePath>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     // A read stores nothing, so its key must not select a stored response.
-    let parsed_id = match request.method().is_safe() {
+    let mut parsed_id = match request.method().is_safe() {
         true => RequestId::parse_headers(&HeaderMap::new()),
         false => RequestId::parse_headers(request.headers()),
     };
+    if let Ok(request_id) = &mut parsed_id
+        && request_id.is_generated()
+        && invoke_path.cells.len() > 1
+    {
+        Box::pin(avoid_stalled_cells(
+            &invoke_path,
+            &mut request,
+            &mut request_id.text,
+        ))
+        .await;
+    }
     request.extensions_mut().insert(parsed_id.clone());
     let mut response = next.run(request).await;
     let Ok(request_id) = parsed_id else {
@@ -65,6 +85,31 @@ pub async fn identify_request(mut request: Request, next: Next) -> Response {
     }
     let headers = RESPONSE_HEADERS.map(|name| (name, request_id.text.clone()));
     (headers, response).into_response()
+}
+
+/// Replaces `generated_id` until its bucket is in a cell that answers, if there is one.
+async fn avoid_stalled_cells(
+    invoke_path: &InvokePath,
+    request: &mut Request,
+    generated_id: &mut String,
+) {
+    let is_stalled = Vec::from_iter(invoke_path.cells.iter().map(|cell| cell.is_stalled()));
+    if !is_stalled.contains(&true) || !is_stalled.contains(&false) {
+        return;
+    }
+    let parameters = request.extract_parts::<RawPathParams>().await;
+    let reference = parameters.iter().flatten().next();
+    let Some((function_name, _)) = reference.and_then(|(_, text)| split_function_reference(text))
+    else {
+        return;
+    };
+    let directory = &invoke_path.cell_directory;
+    while is_stalled[directory
+        .find_bucket_cell(function_name, generated_id)
+        .await]
+    {
+        *generated_id = Uuid::now_v7().to_string();
+    }
 }
 
 impl RequestId {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+pub use clonesafe_protocol::api::JSON_LINES;
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-pub const JSON_LINES: &str = "application/x-ndjson";
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const EVENT_QUEUE_CAPACITY: usize = 64;
 

@@ -113,6 +113,9 @@ impl FunctionRoutes {
         Some(QueuePolicy {
             config: route.map_or(MessageConfig::DEFAULT, |(_, route)| route.message_config),
             is_paused: traffic.is_paused,
+            revoked_number: traffic
+                .current_version
+                .filter(|_| traffic.is_current_version_revoked),
         })
     }
 

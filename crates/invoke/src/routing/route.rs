@@ -34,6 +34,7 @@ pub struct Route {
     /// Whether hosts refuse the image's checkpoint format. It is read only for a version without a host.
     pub has_obsolete_format: OnceLock<bool>,
     pub(crate) stages_messages: bool,
+    pub(crate) has_sql_endpoint: bool,
     pub(crate) message_config: MessageConfig,
     version_id: u64,
     attempt_timeout: Duration,
@@ -56,6 +57,7 @@ impl Route {
             http: (version.config.as_ref()).and_then(|config| config.http.clone()),
             has_obsolete_format: OnceLock::new(),
             stages_messages: (version.config.iter()).any(|config| !config.call_targets.is_empty()),
+            has_sql_endpoint: (version.config.iter()).any(|config| config.has_sql_endpoint),
             message_config: version.get_message_config(),
             version_id: version.version_id,
             attempt_timeout: compute_attempt_timeout(version),

@@ -19,6 +19,8 @@ struct Member {
 #[derive(Default)]
 pub struct Snapshot {
     pub functions: FunctionRoutes,
+    /// Whether the cell waits for the catalog, so that `functions` can lack a deployed version.
+    pub is_outdated: bool,
     catalog: Catalog,
     /// By route digest.
     members: HashMap<i64, Member>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_database::{Database, DatabaseError, HostRoute};
+use clonesafe_database::{Database, DatabaseError, HostRoute, parameters};
 use clonesafe_messages::QueuePolicy;
 use clonesafe_protocol::rpc::FunctionTraffic;
 use clonesafe_transport::{NodeIdentity, RepeatFilter, Role, connect_lazily};
@@ -28,6 +28,8 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub enum RouteError {
     FunctionNotFound,
+    /// The cell lacks the function or the version, and waits for the catalog.
+    CatalogOutdated,
     DatabaseUnavailable,
 }
 
@@ -46,14 +48,27 @@ impl RoutingTable {
         let arrival_time = Instant::now();
         let find_current_route = async {
             self.wait_for_snapshot(arrival_time, MAX_SNAPSHOT_AGE).await;
-            if let Some(route) = self.get_cached_route(target) {
+            if let Ok(route) = self.select_route(target) {
                 return Ok(route);
             }
             self.wait_for_snapshot(arrival_time, Duration::ZERO).await;
-            (self.get_cached_route(target)).ok_or(RouteError::FunctionNotFound)
+            self.select_route(target)
         };
         let result = timeout(REFRESH_TIMEOUT, find_current_route).await;
         result.unwrap_or(Err(RouteError::DatabaseUnavailable))
+    }
+
+    fn select_route(&self, target: Target<'_>) -> Result<Selection, RouteError> {
+        let snapshot = self.snapshot.read();
+        let snapshot = snapshot.as_ref().ok_or(RouteError::DatabaseUnavailable)?;
+        match snapshot.functions.select_route(target) {
+            None | Some(Selection::InactiveVersion | Selection::NoCurrentVersion)
+                if snapshot.is_outdated =>
+            {
+                Err(RouteError::CatalogOutdated)
+            }
+            selection => selection.ok_or(RouteError::FunctionNotFound),
+        }
     }
 
     /// Waits for a snapshot that was read at most `max_age` before `time`.
@@ -105,6 +120,13 @@ impl RoutingTable {
         let snapshot = self.snapshot.read();
         let hosts = snapshot.iter().flat_map(Snapshot::list_live_hosts);
         hosts.cloned().collect()
+    }
+
+    /// Returns false once the lease of `host`'s epoch has ended, and with it that epoch's workers.
+    pub fn has_lease(&self, host: &Host) -> bool {
+        let snapshot = self.snapshot.read();
+        let mut hosts = snapshot.iter().flat_map(Snapshot::list_live_hosts);
+        hosts.any(|live_host| live_host.get_key() == host.get_key())
     }
 
     pub fn get_ready_host_count(&self, version_id: u64) -> usize {
@@ -161,6 +183,8 @@ impl RoutingTable {
         identity: &NodeIdentity,
         has_cells: bool,
     ) -> Result<bool, DatabaseError> {
+        // Before the catalog is read, because an import in between makes the cell current.
+        let is_outdated = has_cells && is_cell_outdated(database).await?;
         // In this order, the hosts that were ready at a version's publication are known with it.
         let catalog = database
             .with_barrier()
@@ -178,8 +202,15 @@ impl RoutingTable {
         let snapshot = snapshot.get_or_insert_default();
         snapshot.apply_host_changes(changes, |record| connect_host(identity, record));
         snapshot.apply_catalog(catalog);
+        snapshot.is_outdated = is_outdated;
         Ok(true)
     }
+}
+
+async fn is_cell_outdated(database: &Database) -> Result<bool, DatabaseError> {
+    let sql = "SELECT clonesafe.is_cell_outdated()";
+    let rows = database.query_rows(sql, parameters![], REFRESH_TIMEOUT);
+    Ok(rows.await?[0].get(0))
 }
 
 fn connect_host(identity: &NodeIdentity, record: &HostRoute) -> Option<Arc<Host>> {

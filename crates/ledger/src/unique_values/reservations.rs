@@ -27,7 +27,7 @@ use futures::stream::FuturesUnordered;
 use itertools::iproduct;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::UniqueValue;
 use crate::validation::ValidCommit;
@@ -292,9 +292,14 @@ async fn send_batch(
     let call = gateways.call_any_replica(CALL_TIMEOUT, |channel| {
         let request = request.clone();
         async move {
-            ReservationsClient::new(channel)
+            let result = ReservationsClient::new(channel)
                 .reserve_values(request)
-                .await
+                .await;
+            // The gateway has not reached the cell, and the next one may. Each cell has its own replica set.
+            result.map_err(|status| match status.code() {
+                Code::Aborted => Status::unavailable(status.message()),
+                _ => status,
+            })
         }
     });
     let response = call.await.inspect_err(|status| {
@@ -306,4 +311,57 @@ async fn send_batch(
         );
     });
     Ok(response?.into_inner().states().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use clonesafe_protocol::rpc::ReserveValuesResponse;
+    use clonesafe_protocol::rpc::reservations_server::{Reservations, ReservationsServer};
+    use clonesafe_transport::{CertificateAuthority, Role, accept_connections, build_server};
+    use tokio::net::TcpListener;
+    use tonic::{Request, Response};
+
+    use super::*;
+
+    /// Of the gateways that share it, the first to be called has no route to the cell.
+    struct TestRelay(AtomicBool);
+
+    #[tonic::async_trait]
+    impl Reservations for TestRelay {
+        async fn reserve_values(
+            &self,
+            _: Request<ReserveValuesRequest>,
+        ) -> Result<Response<ReserveValuesResponse>, Status> {
+            match self.0.swap(true, Ordering::Relaxed) {
+                false => Err(Status::aborted("no route to host")),
+                true => Ok(Response::new(ReserveValuesResponse::default())),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn reservation_passes_a_gateway_that_does_not_reach_the_cell() {
+        let authority = CertificateAuthority::generate().unwrap();
+        let (relay, mut addresses) = (Arc::new(TestRelay(false.into())), Vec::new());
+        for name in ["first", "second"] {
+            let identity = authority.issue_identity(Role::Gateway, name).unwrap();
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            addresses.push(listener.local_addr().unwrap().to_string());
+            let router =
+                build_server().add_service(ReservationsServer::from_arc(Arc::clone(&relay)));
+            tokio::spawn(async move {
+                router
+                    .serve_with_incoming(accept_connections(&identity, listener))
+                    .await
+            });
+        }
+        let identity = authority.issue_identity(Role::Ledger, "ledger").unwrap();
+        let gateways = ReplicaSet::new(&identity, Role::Gateway, addresses).unwrap();
+        send_batch(gateways, ReserveValuesRequest::default())
+            .await
+            .unwrap();
+    }
 }

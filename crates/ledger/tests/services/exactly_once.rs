@@ -183,11 +183,14 @@ async fn rejected_items_do_not_affect_the_rest_of_their_batch() {
         items.push(item);
     }
     let invalid_count = items.len();
-    let mut late_item = host.build_item(&worker, "r0");
+    let mut replayed_item = host.build_item(&worker, "shared");
+    replayed_item.entries[1] = invalid_entries[0].into();
+    items.push(replayed_item);
+    let mut late_item = host.build_item(&worker, "shared");
     late_item.deadline_unix_ms = 1;
     let mut empty_item = host.build_item(&worker, "empty");
     empty_item.entries.clear();
-    items.extend([late_item, host.build_item(&worker, "r0"), empty_item]);
+    items.extend([late_item, host.build_item(&worker, "shared"), empty_item]);
 
     let results = host.commit_batch(0, items.clone()).await.unwrap();
     for result in &results[1..invalid_count] {
@@ -196,6 +199,7 @@ async fn rejected_items_do_not_affect_the_rest_of_their_batch() {
     }
     let mut expected = vec![CommitStatus::InvalidEntry; invalid_count];
     expected.extend([
+        CommitStatus::Duplicate,
         CommitStatus::DeadlineExceeded,
         CommitStatus::Committed,
         CommitStatus::Committed,

@@ -4,7 +4,9 @@
 
 mod attempts;
 mod backfill;
+mod batch_independence;
 mod credentials;
+mod deposed_primary;
 mod exactly_once;
 mod failover;
 mod fairness;

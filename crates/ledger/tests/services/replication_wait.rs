@@ -14,7 +14,7 @@ const ROLE_SQL: &str = "
     CREATE SCHEMA clonesafe_api AUTHORIZATION owner";
 
 /// Continues the process when it is dropped.
-struct StoppedProcess(Pid);
+pub struct StoppedProcess(Pid);
 
 impl Drop for StoppedProcess {
     fn drop(&mut self) {
@@ -22,14 +22,45 @@ impl Drop for StoppedProcess {
     }
 }
 
-async fn stop_checkpointer(sql: &Sql) -> StoppedProcess {
-    let idle_checkpointers = "pg_stat_activity WHERE wait_event = 'CheckpointerMain'";
-    let is_idle = async || sql.count_rows(idle_checkpointers).await == 1;
-    wait_until("the checkpointer holds no lock", is_idle).await;
-    let query = "SELECT pid::bigint FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
-    let pid = Pid::from_raw(sql.query_number(query).await.try_into().unwrap()).unwrap();
-    kill_process(pid, Signal::STOP).unwrap();
-    StoppedProcess(pid)
+/// Stops the process whose row of `pg_stat_activity` meets `condition`, while it holds no lock.
+pub async fn stop_idle_process(sql: &Sql, condition: &str) -> StoppedProcess {
+    let processes = format!("pg_stat_activity WHERE pid <> pg_backend_pid() AND {condition}");
+    let idle_processes = format!("{processes} AND wait_event_type IN ('Activity', 'Client')");
+    let is_idle = async || sql.count_rows(&idle_processes).await == 1;
+    wait_until("the process is idle", is_idle).await;
+    let query = format!("SELECT pid::bigint FROM {processes}");
+    loop {
+        let pid = Pid::from_raw(sql.query_number(&query).await.try_into().unwrap()).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        let process = StoppedProcess(pid);
+        if is_idle().await {
+            return process;
+        }
+    }
+}
+
+pub async fn stop_checkpointer(sql: &Sql) -> StoppedProcess {
+    stop_idle_process(sql, "backend_type = 'checkpointer'").await
+}
+
+/// Leaves the primary in the state after a brief clearing of its list, which no existing session
+/// notices: the list is set, and commits do not wait until the result is dropped.
+pub async fn clear_standby_names_briefly(sql: &Sql) -> StoppedProcess {
+    // Only the checkpointer reads the empty list.
+    sql.execute_script("ALTER SYSTEM SET synchronous_standby_names = ''")
+        .await;
+    let checkpointer = stop_checkpointer(sql).await;
+    kill_process(checkpointer.0, Signal::HUP).unwrap();
+    drop(checkpointer);
+    // This commit returns once the checkpointer has applied it.
+    sql.execute_script("CREATE TABLE cleared ()").await;
+    let checkpointer = stop_checkpointer(sql).await;
+    let load_time = "SELECT (extract(epoch FROM pg_conf_load_time()) * 1e6)::bigint";
+    let old_time = sql.query_number(load_time).await;
+    set_standby_names(sql, "ANY 1 (*)").await;
+    let has_reloaded = async || sql.query_number(load_time).await != old_time;
+    wait_until("the reload", has_reloaded).await;
+    checkpointer
 }
 
 pub async fn set_standby_names(sql: &Sql, names: &str) {

@@ -145,3 +145,42 @@ async fn restore_names_the_grant_that_it_needs_for_the_sequence_of_another_role(
     accept_restore().await.unwrap();
     assert_eq!(list_exhausted_sequences(&server).await, ["shop.orders"]);
 }
+
+#[tokio::test]
+async fn sequence_behind_a_view_a_routine_or_a_trigger_repeats_no_value() {
+    let (_server, sql) = create_sequences().await;
+    let mut script = String::new();
+    let names = [
+        "viewed",
+        "routine",
+        "nested",
+        "triggered",
+        "cascaded",
+        "unreachable",
+    ];
+    for name in names {
+        script += &format!(
+            "CREATE ROLE {name}; CREATE SCHEMA AUTHORIZATION {name} CREATE TABLE rows (
+                id bigint GENERATED ALWAYS AS IDENTITY, parent_id bigint);
+            CREATE FUNCTION {name}.call_routine() RETURNS void SECURITY DEFINER LANGUAGE sql AS '';
+            CREATE FUNCTION {name}.run_trigger() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN END';
+            ALTER FUNCTION {name}.call_routine OWNER TO {name}; ALTER FUNCTION {name}.run_trigger OWNER TO {name};
+            REVOKE ALL ON FUNCTION {name}.call_routine FROM PUBLIC;"
+        );
+    }
+    script += "CREATE VIEW public.payments AS TABLE viewed.rows; GRANT INSERT ON public.payments TO fn_pay;
+        CREATE VIEW public.report AS TABLE unreachable.rows; GRANT SELECT ON public.report TO fn_pay;
+        GRANT EXECUTE ON FUNCTION routine.call_routine TO fn_pay;
+        GRANT EXECUTE ON FUNCTION nested.call_routine TO routine;
+        CREATE TRIGGER number_row AFTER INSERT ON public.granted EXECUTE FUNCTION triggered.run_trigger();
+        ALTER TABLE public.granted ADD PRIMARY KEY (id);
+        ALTER TABLE cascaded.rows ADD FOREIGN KEY (parent_id) REFERENCES public.granted ON UPDATE CASCADE";
+    sql.execute_script(&script).await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
+    for name in names {
+        let value = get_next_value(&sql, &format!("{name}.rows_id_seq")).await;
+        assert_eq!(value > 1, name != "unreachable", "{name} issued {value}");
+    }
+    assert_eq!(get_next_value(&sql, "public.unrelated").await, 1);
+}

@@ -10,7 +10,7 @@ use clonesafe_protocol::keys::RootKeys;
 use clonesafe_sql::{BackendPool, CommitAttempt, apply_migrations};
 
 use crate::harness::{Members, Sql, wait_until};
-use crate::replication_wait::set_standby_names;
+use crate::replication_wait::{clear_standby_names_briefly, set_standby_names};
 
 #[path = "../../../sql/tests/commit_item/mod.rs"]
 mod commit_item;
@@ -72,6 +72,41 @@ async fn sql_commit_whose_wait_ends_with_the_standby_list_is_unconfirmed() {
 }
 
 #[tokio::test]
+async fn migration_that_a_failover_has_lost_is_not_reported_as_applied() {
+    let (mut members, sql) = Members::start_servers("").await;
+    let database = Database::connect(&members.get_url()).await.unwrap();
+    let keys = Keys::follow(database.clone(), RootKeys::generate());
+    let ring = keys.await.unwrap().get_ring();
+    let migrations = [Migration {
+        name: "1.sql".into(),
+        script: "SET LOCAL synchronous_commit = off; CREATE TABLE items ();
+            DO 'BEGIN WHILE pg_try_advisory_xact_lock_shared(1) IS FALSE LOOP
+                PERFORM pg_sleep(0.01); END LOOP; END';
+            CREATE TRIGGER clonesafe_refuse_truncation BEFORE TRUNCATE ON items
+                EXECUTE FUNCTION clonesafe_api.refuse_truncation();
+            ALTER TABLE items ENABLE ALWAYS TRIGGER clonesafe_refuse_truncation"
+            .into(),
+    }];
+    sql.execute_script("SELECT pg_advisory_lock(1)").await;
+    let fail_over = async {
+        let wait_for_backend = async |condition: &str| {
+            let source = format!("pg_stat_activity WHERE {condition}");
+            wait_until(condition, async || sql.count_rows(&source).await > 0).await;
+        };
+        wait_for_backend("wait_event = 'PgSleep'").await;
+        members.standby.shut_down_server();
+        sql.execute_script("SELECT pg_advisory_unlock(1)").await;
+        wait_for_backend("wait_event = 'SyncRep' AND query ~ 'create_sql_function'").await;
+        members.fail_over_to_stopped_standby().await
+    };
+    let report = apply_migrations(&database, &ring, "pay", &migrations, || async { true });
+    let (result, successor) = tokio::join!(report, fail_over);
+    let tables = "pg_tables WHERE tablename = 'items'";
+    assert_eq!(successor.count_rows(tables).await, 0);
+    assert!(result.is_err(), "the lost migration is reported as applied");
+}
+
+#[tokio::test]
 async fn sql_commit_without_the_fence_is_unconfirmed() {
     let (members, sql) = Members::start_servers("").await;
     let (_database, pool) = start_pool(&members, &sql).await;
@@ -91,6 +126,25 @@ async fn primary_that_lacks_the_marker_of_an_sql_commit_is_refused() {
     wait_until("the refusal", async || {
         let query = database.query_rows("SELECT", parameters![], Duration::from_secs(1));
         sql.count_rows("clonesafe.history WHERE is_lost").await == 1 && query.await.is_err()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sql_commit_after_a_reload_is_unconfirmed_until_a_probe_has_waited() {
+    let (mut members, sql) = Members::start_servers("").await;
+    let (_database, pool) = start_pool(&members, &sql).await;
+    members.standby.shut_down_server();
+    let checkpointer = clear_standby_names_briefly(&sql).await;
+    let attempt = commit_item(&pool, "pay", "second").await;
+    assert!(matches!(attempt, CommitAttempt::Unconfirmed));
+
+    drop(checkpointer);
+    members.standby.start_server().await;
+    let mut request_ids = (0..).map(|index| format!("later-{index}"));
+    wait_until("a commit needs no lookup", async || {
+        let attempt = commit_item(&pool, "pay", &request_ids.next().unwrap()).await;
+        matches!(attempt, CommitAttempt::Committed)
     })
     .await;
 }

@@ -145,3 +145,16 @@ async fn unused_versions_leave_the_hosts_and_then_the_catalog() {
         [1, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14]
     );
 }
+
+#[tokio::test]
+async fn catalog_without_functions_reports_its_cells() {
+    let (mut servers, mut databases) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        let server = clonesafe_postgres::TemporaryServer::start().await.unwrap();
+        databases.push(Database::connect(server.get_url()).await.unwrap());
+        servers.push(server);
+    }
+    clonesafe_database::form_cells(&databases).await.unwrap();
+    let catalog = databases[0].load_traffic().await.unwrap();
+    assert!(catalog.has_cells && catalog.functions.is_empty());
+}

@@ -143,3 +143,43 @@ async fn value_expires_after_the_retention_period_unless_it_was_repeated() {
     wait_until("the old values expire", async || count_values().await <= 3).await;
     assert_eq!(count_values().await, 3);
 }
+
+#[tokio::test]
+async fn rejected_commit_renews_a_committed_value_and_no_fence() {
+    let (_server, _services, sql) = start_all().await;
+    // Only this session can now rotate or expire an epoch.
+    sql.execute_script("SELECT pg_advisory_lock(hashtext('clonesafe.retention'), 0)")
+        .await;
+    for is_epoch_closed in [false, true] {
+        let [fence, tag, committed] =
+            [0, 1, 2].map(|number| format!("{:031}{number}", u8::from(is_epoch_closed)));
+        let insert_values = async |hashes: &str| {
+            let script = format!(
+                "SELECT clonesafe.insert_unique_values('{{committed}}', array_fill(1, ARRAY[cardinality(hashes)]), hashes,
+                    clonesafe.find_value_ticks(
+                        hashes, ARRAY(SELECT epoch FROM clonesafe.key_epochs WHERE last_tick IS NOT NULL), NULL, NULL, 0),
+                    (SELECT max(epoch) FROM clonesafe.key_epochs), clonesafe.get_retention_tick())
+                FROM (SELECT '{{{hashes}}}'::uuid[]) AS parameter (hashes)"
+            );
+            sql.execute_script(&script).await;
+        };
+        insert_values(&committed).await;
+        sql.execute_script(&format!(
+            "CALL clonesafe.reserve_unique_values(NULL, '{{{fence},{tag}}}', '{{true}}', NULL, NULL, NULL, NULL)"
+        ))
+        .await;
+        if is_epoch_closed {
+            sql.execute_script("CALL clonesafe.rotate_key_epoch()")
+                .await;
+        }
+        add_ticks(&sql, 4 * 86_400).await;
+        let tick = sql.get_retention_tick().await;
+        insert_values(&format!("{fence},{committed}")).await;
+        for (hash, expected_count) in [(fence, 0), (committed, 1)] {
+            let source = format!(
+                "clonesafe.epoch_values WHERE hash = '{hash}' AND retention_tick >= {tick}"
+            );
+            assert_eq!(sql.count_rows(&source).await, expected_count, "{hash}");
+        }
+    }
+}

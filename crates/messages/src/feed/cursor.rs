@@ -1,33 +1,48 @@
 //! A consumer's position in each cell.
 
+use std::time::SystemTime;
+
 use bytes::{Buf, BufMut};
+use clonesafe_protocol::time::{convert_to_unix_ms, get_unix_time_ms};
 
 use crate::MessageError;
 
 const CHECKSUM_BYTES: usize = 4;
 const CELL_BYTES: usize = 16;
+/// The tolerance of `clonesafe.get_confirmed_time`.
+const MAX_CLOCK_SKEW_MS: i64 = 10_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct CellCursor {
     /// That of the last entry that the consumer has.
     pub position: i64,
-    /// That of the batch with `position`.
+    /// That of the batch with `position`. At position 0, a value other than 0 is the Unix time in milliseconds
+    /// at which the consumer started without a cursor. It has yet to read the cell.
     pub history_id: i64,
 }
 
 impl CellCursor {
-    /// For a consumer that started without a cursor, and has yet to read the cell.
+    /// For a consumer that starts now without a cursor.
     pub const OLDEST: Self = Self {
         position: 0,
-        history_id: 1,
+        history_id: i64::MAX,
     };
+
+    /// Returns whether the consumer has yet to read the cell, and started after `expiry_time`.
+    pub fn has_started_after(&self, expiry_time: SystemTime) -> bool {
+        self.position == 0
+            && self.history_id > convert_to_unix_ms(expiry_time).cast_signed() + MAX_CLOCK_SKEW_MS
+    }
 }
 
 pub(super) fn encode_cursor(function_name: &str, cells: &[CellCursor]) -> String {
     let mut bytes = Vec::new();
     for cell in cells {
         bytes.put_i64(cell.position);
-        bytes.put_i64(cell.history_id);
+        bytes.put_i64(match *cell {
+            CellCursor::OLDEST => get_unix_time_ms().cast_signed(),
+            _ => cell.history_id,
+        });
     }
     hex::encode([&compute_checksum(function_name, &bytes)[..], &bytes].concat())
 }

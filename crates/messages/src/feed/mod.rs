@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(15);
 
 /// It has no row if the feed is not enabled, and one of NULLs if there is no batch.
 const READ_SQL: &str = "
-    SELECT batch.* FROM clonesafe.feeds LEFT JOIN clonesafe.read_feed($1, $2, $3, $4) AS batch ON true
+    SELECT batch.* FROM clonesafe.feeds LEFT JOIN clonesafe.read_feed_batches($1, $2, $3, $4) AS batch ON true
     WHERE feeds.function_name = $1";
 
 const POLL_SQL: &str = "
@@ -34,7 +34,8 @@ const POLL_SQL: &str = "
 impl Messages {
     /// Every entry of the function that commits after this has returned is in its feed.
     pub async fn enable_feed(&self, function_name: &str) -> Result<(), MessageError> {
-        for cell_index in self.list_function_cells(function_name).await? {
+        // Every cell stores it, so that it outlasts the restore of any.
+        for cell_index in 0..self.gateway.count_cells() {
             let store = self.open_store(cell_index).await?;
             let parameters = parameters![function_name.to_owned()];
             store
@@ -152,6 +153,10 @@ impl Messages {
         }
         let store = self.open_store(cell_index).await?;
         let _permit = store.reader_permits.acquire().await;
+        let parameters = parameters![function_name.to_owned()];
+        (store.database.without_marker_sync())
+            .call_procedure("clonesafe.commit_feed_positions", parameters, CALL_TIMEOUT)
+            .await?;
         let max_count = i64::try_from(max_count).unwrap_or(i64::MAX);
         let parameters = parameters![
             function_name.to_owned(),

@@ -20,6 +20,7 @@ pub(super) struct StoredEntry {
 pub(super) struct Batch {
     pub last_position: i64,
     pub history_id: i64,
+    /// For the newest expired batch, the time of its expiry.
     pub commit_time: SystemTime,
     /// Empty for the newest expired batch.
     pub entries: Vec<StoredEntry>,
@@ -31,8 +32,10 @@ pub(super) fn check_cursor(
     first_batch: Option<&Batch>,
 ) -> Result<(), MessageError> {
     let expired_batch = first_batch.filter(|batch| batch.entries.is_empty());
-    if *cursor == CellCursor::OLDEST {
-        *cursor = expired_batch.map_or_else(CellCursor::default, |batch| CellCursor {
+    if cursor.position == 0 {
+        let skipped_batch =
+            expired_batch.filter(|batch| cursor.has_started_after(batch.commit_time));
+        *cursor = skipped_batch.map_or_else(CellCursor::default, |batch| CellCursor {
             position: batch.last_position,
             history_id: batch.history_id,
         });

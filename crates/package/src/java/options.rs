@@ -9,8 +9,8 @@ pub(super) const ENVIRONMENT: [(&str, &str); 2] = [
 ];
 
 /// HikariCP's own defaults keep ten connections, and replace all of them in each worker of an image
-/// that is older than 30 minutes.
-pub(super) const POOL_DEFAULTS: &str = "minimumIdle=1\nmaxLifetime=0\n";
+/// that is older than 30 minutes. Version 2 takes `minimumIdle` for the maximum unless that is set too.
+pub(super) const POOL_DEFAULTS: &str = "minimumIdle=1\nmaximumPoolSize=10\nmaxLifetime=0\n";
 
 const FLAGS: &[&str] = &[
     "+UnlockDiagnosticVMOptions",

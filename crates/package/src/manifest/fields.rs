@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use clonesafe_protocol::http_response::can_discard_status;
 use clonesafe_protocol::identifiers::is_valid_function_name;
 use clonesafe_protocol::outbound::{HostPort, OutboundError};
 use serde::Deserialize;
@@ -179,8 +180,10 @@ impl TryFrom<toml::Value> for ErrorStatus {
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
         match value.try_into() {
-            Ok(status @ 400..600) => Ok(Self(status)),
-            _ => Err("expected an integer from 400 to 599; lower statuses always commit"),
+            Ok(status) if can_discard_status(status) => Ok(Self(status)),
+            _ => {
+                Err("expected an integer from 400 to 599, 307 or 308; other statuses always commit")
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use clonesafe_protocol::http_event::encode_probe_event;
+use clonesafe_protocol::http_response::DECLINE_STATUS;
 use clonesafe_protocol::outbound::{OutboundError, parse_destinations};
 use clonesafe_protocol::rpc::{BuildConfig, FunctionConfig, HttpConfig, OutboundDestination};
 use serde::Deserialize;
@@ -132,9 +133,8 @@ struct Http {
 }
 
 impl Default for Http {
-    /// A decline commits, so that its retry cannot become a charge.
     fn default() -> Self {
-        let commit_statuses = vec![ErrorStatus(402)];
+        let commit_statuses = vec![ErrorStatus(DECLINE_STATUS)];
         Self {
             commit_statuses,
             require_key: true,
@@ -294,6 +294,7 @@ impl Manifest {
             call_targets: self.calls.iter().map(FunctionName::to_string).collect(),
             messages: (self.messages).map(|messages| messages.create_config(self.sql.is_some())),
             has_sql_endpoint: self.sql.is_some(),
+            has_strict_statuses: true,
             http: self.http.as_ref().map(|http| HttpConfig {
                 commit_statuses: http.commit_statuses.iter().map(|status| status.0).collect(),
                 requires_key: http.require_key,

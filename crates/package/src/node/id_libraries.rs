@@ -83,6 +83,14 @@ pub(super) const STATES: &[State] = &[
         )],
     },
     State {
+        package_name: "bson-objectid",
+        fingerprint: None,
+        forms: &[(
+            "$machine = @Math.floor( .. Math.random() .. $index = $class.index = parseInt(",
+            "(generateSeed) => { [$machine, $index] = generateSeed().map((word) => word >>> 8) }",
+        )],
+    },
+    State {
         package_name: "chance",
         fingerprint: None,
         forms: &[(
@@ -124,13 +132,26 @@ pub(super) const STATES: &[State] = &[
             "() => $id = $encode($generate.uuid = $uuid(), $isUrlSafe)",
         )],
     },
+    // jsrsasign and others contain this generator. Its key is the pool from the time of loading, so
+    // each first use replaces that, also in a worker.
+    State {
+        package_name: "jsbn",
+        fingerprint: None,
+        forms: &[(
+            "~nextBytes $state.init(@$pool); for ($index = 0; $index < $pool.length; ++$index) \
+             $pool[$index] = 0",
+            "($pool.forEach((_, index) => $pool[index] = __clonesafeGenerateSeed()[0] & 255), \
+             () => $state = null)",
+        )],
+    },
     State {
         package_name: "nanoid",
         fingerprint: None,
         forms: &[(
             "(!$pool || $pool.length < $size) { $pool = @Buffer.allocUnsafe( .. \
              ($pool); $offset = 0; .. ($offset + $size > $pool.length) ~andom",
-            "() => $pool = undefined",
+            // The result of `random` is a view, which keeps the discarded pool alive.
+            "() => { if ($pool) __clonesafeExemptArray($pool); $pool = undefined }",
         )],
     },
     State {
@@ -140,6 +161,34 @@ pub(super) const STATES: &[State] = &[
             "Wrong ID size ... ($offset + $size > $pool.length) { $length = Math.max($next, $size) \
              ... $pool = @$bytes.toString('latin1'); $offset = 0",
             "() => { $pool = String(); $offset = $next = 0 }",
+        )],
+    },
+    State {
+        package_name: "nuid",
+        fingerprint: None,
+        forms: &[(
+            "@this.setPre(); this.initSeqAndInc(); this.fillSeq()",
+            "() => { this.setPre(); this.initSeqAndInc() }, this",
+        )],
+    },
+    // mathjs passes the time as the seed. A saved state in the options continues a deliberate sequence.
+    State {
+        package_name: "seedrandom",
+        fingerprint: None,
+        forms: &[(
+            "~entropy : $seed, 3), $key); $cipher = @new $class($key)",
+            "!arguments[1]?.state?.S && \
+             ($seed == null || Number.isFinite($seed) && Math.abs($seed - Date.now()) < 6e4) ? \
+             (generateSeed) => $cipher = new $class([...new Uint8Array(new Uint32Array(generateSeed()).buffer)]) : Boolean",
+        )],
+    },
+    State {
+        package_name: "sjcl",
+        fingerprint: None,
+        forms: &[(
+            "~addEntropy $library.random = @new $library.prng(6)",
+            "(generateSeed) => Object.assign($library.random, new $library.prng(6)) \
+             .addEntropy(Array.from({ length: 8 }, generateSeed).flat(), 1024)",
         )],
     },
     State {

@@ -5,6 +5,7 @@ mod dependencies;
 mod id_libraries;
 mod reseeders;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -60,6 +61,16 @@ pub(crate) fn add_function(
         runtime_name: installation.as_ref().map(Installation::format_runtime_name),
         executables: Vec::from_iter(installation.map(|installation| installation.executable)),
     })
+}
+
+/// Node runs the preloads of `NODE_OPTIONS` before the runtime, which must intercept their calls.
+pub(crate) fn preload_runtime(environment: &mut HashMap<String, String>) {
+    if let Some(options) = environment.get_mut("NODE_OPTIONS") {
+        options.insert_str(
+            0,
+            &format!("--require {SDK_DIRECTORY}/src/prepare_thread.js "),
+        );
+    }
 }
 
 /// The `node` of the deploying machine, as `describe_installation.js` reports it.

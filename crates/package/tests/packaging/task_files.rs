@@ -48,6 +48,19 @@ fn development_files_and_secrets_are_bundled_only_on_request() {
 }
 
 #[test]
+fn link_to_a_secret_is_bundled_only_on_request() {
+    let fixture = Fixture::new(
+        "mkdir -p config data/secrets; touch .env limits ../common data/database-url data/cluster.json
+         chmod 600 data/cluster.json; ln -s ../common .env.local; ln -s ../.env.local config/local
+         ln -s .env .flaskenv; ln -s ../data/database-url config/url; ln -s ../limits config/limits",
+    );
+    let root = fixture.build_root("command = ['true']");
+    assert_eq!(root.list_task_files(), ["config/limits", "limits"]);
+    let root = fixture.build_root("command = ['true']\ninclude = ['config/*', '.flaskenv']");
+    assert_eq!(root.list_task_files(), [".flaskenv", "config/limits"]);
+}
+
+#[test]
 fn wildcard_bundles_no_secret() {
     let fixture = Fixture::new(
         "mkdir -p config data/secrets; touch config/production.env config/limits.json data/database-url

@@ -34,7 +34,7 @@ pub(super) unsafe fn write_control_file(
     length: usize,
 ) -> Option<isize> {
     let is_control_file = number >= 0 && number == CONTROL_DESCRIPTOR.get();
-    if !is_control_file || length != CONTROL_FILE_BYTES || !get_guard()?.is_server {
+    if !is_control_file || length != CONTROL_FILE_BYTES || !get_guard()?.store.is_server {
         return None;
     }
     // SAFETY: The descriptor is open during the call, and this value never closes it.

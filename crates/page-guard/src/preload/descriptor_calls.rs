@@ -81,7 +81,7 @@ replace_function!([lseek, lseek64](number: c_int, offset: isize, origin: c_int) 
     run_guarded(-1, |_| {
         let expected_count = descriptor.segment.region.read_page_count()?;
         let position = check_result(original(number, offset, origin))?;
-        if position.cast_unsigned() / PAGE_BYTES < expected_count {
+        if position.cast_unsigned() / PAGE_BYTES != expected_count {
             descriptor.segment.check_size()?;
         }
         Ok(position)

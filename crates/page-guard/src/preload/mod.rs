@@ -76,7 +76,6 @@ unsafe extern "C" {
 
 struct Guard {
     store: Store,
-    is_server: bool,
     /// Backends inherit it from the postmaster.
     temporary_blocks: BlockTable,
 }
@@ -97,13 +96,12 @@ unsafe extern "C" fn activate_guard() {
     let program = unsafe { CStr::from_ptr(program_invocation_short_name) };
     let is_server = program == SERVER_PROGRAM;
     let Some(store) =
-        Store::read_environment(!is_server).filter(|_| GUARDED_PROGRAMS.contains(&program))
+        Store::read_environment(is_server).filter(|_| GUARDED_PROGRAMS.contains(&program))
     else {
         return;
     };
     GUARD.get_or_init(|| Guard {
         store,
-        is_server,
         temporary_blocks: BlockTable::create()
             .expect("cannot create the temporary files' block table"),
     });

@@ -2,6 +2,7 @@
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::ptr::{NonNull, null_mut};
 
 use super::descriptors::set_descriptor;
@@ -10,6 +11,7 @@ use super::wal::register_file;
 use super::{check_result, locate_segment, make_path_relative, run_guarded};
 use crate::layout::is_guarded_directory;
 
+const O_CREAT: c_int = 0o100;
 const O_TRUNC: c_int = 0o1000;
 
 // On x86-64, the variadic `mode` is passed like a fixed parameter.
@@ -28,6 +30,10 @@ replace_function!([open, open64](path: *const c_char, flags: c_int, mode: c_uint
             0 => open_file()?,
             _ => segment.truncate_file(0, open_file)?,
         };
+        if flags & O_CREAT != 0 && let Err(cause) = segment.record_presence() {
+            drop(OwnedFd::from_raw_fd(number));
+            return Err(cause.into());
+        }
         set_descriptor(number, Some(segment));
         Ok(number)
     })
@@ -37,7 +43,12 @@ replace_function!([truncate, truncate64](path: *const c_char, size: usize) -> c_
     let Some(segment) = locate_segment(path) else {
         return original(path, size);
     };
-    run_guarded(-1, |_| segment.truncate_file(size, || check_result(original(path, size))))
+    let truncate = || check_result(original(path, size));
+    run_guarded(-1, |_| match size {
+        // PostgreSQL empties a file by its path only before it removes that file.
+        0 => segment.forget_file(truncate),
+        _ => segment.truncate_file(size, truncate),
+    })
 });
 
 replace_function!([unlink](path: *const c_char) -> c_int, |original| {

@@ -22,7 +22,7 @@ replace_function!([readdir, readdir64](directory: *mut c_void) -> *mut c_char, |
 
 /// Returns `None` unless `name` starts with a segment's name, and this process serves a rewind.
 fn is_hidden_segment(name: &CStr) -> Option<bool> {
-    get_guard().filter(|guard| guard.is_server)?;
+    get_guard().filter(|guard| guard.store.is_server)?;
     let digits = name
         .to_bytes()
         .get(..24)

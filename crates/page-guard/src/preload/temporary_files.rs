@@ -45,7 +45,7 @@ impl TemporaryDescriptor {
 
 /// Returns `None` unless the C string `path` is that of a temporary file.
 pub(super) unsafe fn find_file_key(path: *const c_char) -> Option<u64> {
-    get_guard().filter(|guard| guard.is_server)?;
+    get_guard().filter(|guard| guard.store.is_server)?;
     // SAFETY: The caller passes a C string.
     compute_file_key(&unsafe { make_path_relative(path) }?)
 }

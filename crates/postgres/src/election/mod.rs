@@ -14,7 +14,8 @@
 //!   or after the last valid record of each member that it has outranked.
 //! - A member whose data is unusable may vote for a peer that has all its WAL.
 //!   If no peer has, it replays that WAL on a copy of a peer's data.
-//! - A standby receives WAL only once its own is known to be a prefix of the primary's.
+//! - A standby receives WAL only once its own is known to be a prefix of the primary's. Streaming fills
+//!   holes, so it first truncates each earlier timeline at its fork.
 //!
 //! Safety depends neither on timing nor on how stale a peer's status is.
 
@@ -34,6 +35,7 @@ mod status;
 pub(crate) use action::Action;
 pub(crate) use elector::{Elector, Safeguards};
 pub(crate) use membership::Generations;
+pub(crate) use quorum::list_truncation_points;
 pub(crate) use server_state::{RetainedWal, ServerState, StandbyState, WalEnd};
 #[cfg(test)]
 pub(crate) use stalled_replay_tests::create_standby_and_primary;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use super::MEMBER_COUNT;
+use super::server_state::WalEnd;
 use super::status::{History, Position, Role, Status};
 
 /// Returns whether `members` are certain to include a copy of every acknowledged commit.
@@ -54,6 +55,25 @@ pub(super) fn is_diverged(position: Position, term: u32, history: &History) -> b
         timeline == position.timeline && position.record_end_lsn <= fork_lsn
     };
     position.timeline != term && !history.iter().any(is_ancestor)
+}
+
+/// Returns the forks in `history` at which a member must truncate its WAL before it streams from `position`,
+/// which has not diverged. An invalid record ends the position, but replay passes it once the stream has
+/// rewritten it. The primary has every acknowledged commit, so none is beyond a fork.
+pub(crate) fn list_truncation_points(
+    position: Position,
+    is_trusted: bool,
+    history: &History,
+) -> Vec<WalEnd> {
+    let get_point = |&(timeline, fork_lsn): &(u32, u64)| {
+        // A trusted member has no WAL beyond `flushed_lsn`, and no intact record spans a fork.
+        let spans_fork = position.record_end_lsn < fork_lsn && fork_lsn < position.flushed_lsn;
+        (timeline >= position.timeline && (!is_trusted || spans_fork)).then_some(WalEnd {
+            timeline,
+            lsn: fork_lsn.max(position.record_end_lsn),
+        })
+    };
+    history.iter().filter_map(get_point).collect()
 }
 
 /// Explains why `members`, the reachable ones, are not a quorum.
@@ -195,5 +215,26 @@ mod tests {
             ..create_position(3, 200)
         };
         assert!(!is_diverged(partial_record, 4, &history));
+    }
+
+    #[test]
+    fn wal_is_truncated_at_each_later_fork_unless_its_end_is_verified() {
+        let history = vec![(4, 300), (3, 200), (1, 100)];
+        for (record_end_lsn, flushed_lsn, is_trusted, expected) in [
+            (150, 150, false, vec![(4, 300), (3, 200)]),
+            (150, 160, true, vec![]),
+            (200, 210, true, vec![]),
+            // A record with a damaged length passes for a partial one.
+            (190, 210, true, vec![(3, 200)]),
+        ] {
+            let position = Position {
+                timeline: 3,
+                flushed_lsn,
+                record_end_lsn,
+            };
+            let points = list_truncation_points(position, is_trusted, &history);
+            let points = Vec::from_iter(points.iter().map(|end| (end.timeline, end.lsn)));
+            assert_eq!(points, expected, "{position:?}");
+        }
     }
 }

@@ -4,6 +4,7 @@
 mod handover;
 mod read_confirmation;
 mod replacement;
+mod wal_holes;
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ type Wal = Vec<u32>;
 #[derive(Clone)]
 struct Disk {
     wal: Wal,
+    /// The records after the invalid one at which `wal` ends. Replay reaches them once a stream rewrites that one.
+    records_behind_hole: Wal,
     newest_timeline: u32,
     /// Whether the data was rewound, and accepts no connection until it has streamed.
     is_incomplete: bool,
@@ -84,6 +87,8 @@ struct Simulation {
     retains_damaged_wal: Option<bool>,
     /// If replay lags and disks damage records, whether members compare their files with the flushed LSN.
     checks_flushed_lsn: Option<bool>,
+    /// If disks return with a hole in their WAL, whether members truncate it before they stream.
+    truncates_wal: Option<bool>,
     /// Whether standbys suspect working primaries at random.
     has_false_refusals: bool,
     preferred_index: Option<usize>,
@@ -193,6 +198,7 @@ impl Member {
         let Some(disk) = &mut self.disk else { return };
         if let Some(term) = self.permitted_term.take() {
             disk.newest_timeline = term.max(disk.newest_timeline + 1);
+            disk.records_behind_hole.clear();
             self.is_primary = true;
             // Replay ends at a damaged record, unless it has passed it.
             if let Some((index, _)) = self.damaged_record.take()
@@ -245,6 +251,7 @@ impl Simulation {
             has_stalled_recoveries: false,
             retains_damaged_wal: None,
             checks_flushed_lsn: None,
+            truncates_wal: None,
             has_false_refusals: false,
             preferred_index: None,
             members: (0..MEMBER_COUNT).map(create_member).collect(),
@@ -279,7 +286,16 @@ impl Simulation {
                 timeline: disk.wal[disk.wal.len() - 1],
                 lsn: disk.wal.len().saturating_sub(count).max(1) as u64,
             });
-        member.elector.set_wal_end(wal_end);
+        let incomplete_end = (member.read_position())
+            .filter(|_| {
+                member.upstream_index.is_none()
+                    && member.disk.as_ref().is_some_and(|disk| disk.is_incomplete)
+            })
+            .map(|position| WalEnd {
+                timeline: position.timeline,
+                lsn: position.flushed_lsn,
+            });
+        member.elector.set_wal_end(wal_end.or(incomplete_end));
         member.is_broken &= !(self.has_stalled_recoveries && member.is_primary);
         if matches!(
             member.damaged_record,
@@ -319,7 +335,12 @@ impl Simulation {
             Some(Action::Detach) => {
                 (member.upstream_index, member.streaming_timeline) = (None, None)
             }
-            Some(Action::Follow { primary_index }) => member.upstream_index = Some(primary_index),
+            Some(Action::Follow { primary_index }) => {
+                if self.truncates_wal == Some(true) {
+                    member.truncate_wal(&server, primary_index);
+                }
+                member.upstream_index = Some(primary_index);
+            }
             Some(Action::Promote { term, required_lsn }) => {
                 member.permitted_term = Some(term);
                 member.required_lsn = required_lsn * u64::from(self.safeguards.verifies_fork);
@@ -329,6 +350,7 @@ impl Simulation {
                 member.restart_server();
                 member.disk = Some(Disk {
                     wal: vec![1],
+                    records_behind_hole: Wal::new(),
                     newest_timeline: 1,
                     is_incomplete: false,
                 });
@@ -361,6 +383,7 @@ impl Simulation {
             return;
         }
         self.members[index].disk = source_member.disk.clone().map(|disk| Disk {
+            records_behind_hole: Wal::new(),
             is_incomplete: is_rewind && self.has_incomplete_rewinds,
             ..disk
         });
@@ -390,6 +413,9 @@ impl Simulation {
         else {
             return;
         };
+        if disk.fill_hole(&source.wal) {
+            member.streaming_timeline = source.wal.last().copied();
+        }
         if source.wal.starts_with(&disk.wal) {
             let replayed_count = match member.damaged_record {
                 Some((index, _)) if index + member.unreplayed_count >= disk.wal.len() => index,
@@ -481,6 +507,7 @@ impl Simulation {
                         member.is_primary && self.overlooked_record_count.is_some();
                     member.has_unreadable_page |= self.has_unreadable_pages;
                 }
+                4..7 if self.truncates_wal.is_some() => self.create_hole(index),
                 4..7 if self.checks_flushed_lsn.is_some() => self.damage_record(index),
                 4..7 if self.damaged_index.is_none() && !self.acknowledged_wal.is_empty() => {
                     self.damaged_index = Some(index);
@@ -593,7 +620,7 @@ fn no_commit_is_lost_when_standbys_suspect_working_primaries() {
     }
 }
 
-/// With one member empty and one incomplete, the survivor needs the operator's consent.
+/// With one member empty, and one incomplete with the most WAL, the survivor needs the operator's consent.
 #[test]
 fn no_commit_is_lost_when_rewound_data_streams_without_a_position() {
     for seed in 0..SEED_COUNT {

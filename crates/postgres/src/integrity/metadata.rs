@@ -1,10 +1,13 @@
-//! Checks the small files without which a server keeps running, but refuses every new connection.
+//! Checks the small files without which a server keeps running, but fails a connection, a promotion or its next
+//! start. A copy or a rewind would pass them on.
 
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
 use clonesafe_page_guard::is_unreadable;
+
+use crate::member::timeline::parse_history;
 
 /// Every node and agent connects to the database `postgres`, which has this directory.
 const DATABASE_DIRECTORY: &str = "base/5";
@@ -14,6 +17,7 @@ const METADATA_FILES: [&str; 4] = [
     "base/5/PG_VERSION",
     "base/5/pg_filenode.map",
 ];
+const SETTINGS_FILE: &str = "postgresql.auto.conf";
 /// Where `pg_filenode.map` has its checksum in version 15, and in later ones.
 const CHECKSUM_OFFSETS: [usize; 2] = [504, 520];
 
@@ -41,8 +45,38 @@ pub(super) fn find_damaged_metadata(data_directory: &Path) -> Option<String> {
     // A read beside a write can return parts of both versions.
     let name = METADATA_FILES
         .into_iter()
-        .find(|name| is_damaged(name) && is_damaged(name))?;
-    Some(format!("{name} is missing or invalid"))
+        .find(|name| is_damaged(name) && is_damaged(name));
+    (name.map(|name| format!("{name} is missing or invalid")))
+        .or_else(|| check_text_file(data_directory, SETTINGS_FILE, |text| !text.contains('\0')))
+        .or_else(|| find_damaged_history(data_directory))
+}
+
+/// Describes the newest timeline history file, which a promotion copies, if it is invalid.
+pub(crate) fn find_damaged_history(data_directory: &Path) -> Option<String> {
+    let entries = fs::read_dir(data_directory.join("pg_wal")).ok()?.flatten();
+    let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+    let name = names
+        .filter(|name| {
+            name.strip_suffix(".history")
+                .is_some_and(|id| id.len() == 8)
+        })
+        .max()?;
+    check_text_file(data_directory, &format!("pg_wal/{name}"), |text| {
+        parse_history(text).is_some()
+    })
+}
+
+/// Describes the optional file `name` if it is unreadable or invalid. PostgreSQL replaces it atomically.
+fn check_text_file(
+    data_directory: &Path,
+    name: &str,
+    is_valid: fn(&str) -> bool,
+) -> Option<String> {
+    let is_damaged = match fs::read(data_directory.join(name)) {
+        Ok(bytes) => !is_valid(&String::from_utf8_lossy(&bytes)),
+        Err(cause) => is_unreadable(&cause),
+    };
+    is_damaged.then(|| format!("{name} is missing or invalid"))
 }
 
 /// Returns whether `bytes` has the CRC-32C of its first `offset` bytes after them.

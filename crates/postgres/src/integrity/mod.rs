@@ -11,4 +11,4 @@ pub(crate) use maps::{
     FAILED_SYNC_FILE, LOSS_ACCEPTANCE_FILE, MEMBER_COPY_LABEL, StagedMaps, find_lost_page,
     has_valid_maps, invalidate_maps, locate_legacy_record, visit_segments,
 };
-pub(crate) use metadata::has_checksum_at;
+pub(crate) use metadata::{find_damaged_history, has_checksum_at};

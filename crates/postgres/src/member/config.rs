@@ -89,6 +89,9 @@ pub struct ReplicationConfig {
     pub(super) password: String,
     pub(super) heartbeat_secret: String,
     pub(super) members: [MemberConfig; MEMBER_COUNT],
+    /// The member index and the new machine of an unfinished replacement. Only `replace_member` reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) pending_machine: Option<(usize, MemberConfig)>,
 }
 
 impl ReplicationConfig {
@@ -102,6 +105,7 @@ impl ReplicationConfig {
             password: generate_secret()?,
             heartbeat_secret: generate_secret()?,
             members: [first?, second?, third?],
+            pending_machine: None,
         })
     }
 
@@ -114,12 +118,12 @@ impl ReplicationConfig {
         list_generations(&self.members)
     }
 
-    /// Gives the member `member_index` a new address, key and generation.
-    pub(super) fn assign_machine(
-        &mut self,
+    /// Returns a machine for the member `member_index` at `address`, with a new key and generation.
+    pub(super) fn generate_machine(
+        &self,
         member_index: usize,
         address: MemberAddress,
-    ) -> Result<()> {
+    ) -> Result<MemberConfig> {
         let mut addresses = self.members.each_ref().map(|member| member.address);
         let [old_ip, new_ip] =
             [addresses[member_index], address].map(|address| address.postgres.ip());
@@ -132,11 +136,20 @@ impl ReplicationConfig {
         addresses[member_index] = address;
         check_addresses(&addresses)?;
         let replacement_count = (self.members[member_index].generation >> 32) + 1;
-        self.members[member_index] = MemberConfig {
+        Ok(MemberConfig {
             generation: replacement_count << 32 | u64::from(fastrand::u32(..)),
             ..generate_member(member_index, address)?
-        };
-        Ok(())
+        })
+    }
+
+    /// Removes the pending machine. If `members` has its generation, because a member has told of it, stores
+    /// it there with its key, and returns its member index.
+    pub(super) fn adopt_pending_machine(&mut self) -> Option<usize> {
+        let (member_index, machine) = self.pending_machine.take()?;
+        let member = (self.members.get_mut(member_index))
+            .filter(|member| member.generation == machine.generation)?;
+        *member = machine;
+        Some(member_index)
     }
 
     pub fn load(path: &Path) -> Result<Self> {

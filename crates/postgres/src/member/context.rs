@@ -11,6 +11,7 @@ use super::config::{
     MemberAddress, MemberConfig, MemberZones, ReplicationConfig, list_generations,
 };
 use super::process_group::ProcessGroup;
+use super::proposal::list_peer_indexes;
 use super::replacement::read_adopted_members;
 use crate::account::Account;
 use crate::election::{Generations, MEMBER_COUNT};
@@ -149,7 +150,7 @@ impl Context {
     }
 
     pub(super) fn list_peer_indexes(&self) -> [usize; MEMBER_COUNT - 1] {
-        [1, 2].map(|offset| (self.member_index + offset) % MEMBER_COUNT)
+        list_peer_indexes(self.member_index)
     }
 
     /// Opens a superuser's session on the server of the member `server_index`.

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::config::{MemberConfig, ReplicationConfig, list_generations};
+use super::proposal::{Precondition, list_peer_indexes};
 use crate::election::{Generations, MEMBER_COUNT, Status, Statuses};
 use crate::error::{IoContext, Result};
 
@@ -47,17 +48,29 @@ pub(super) struct Report {
     pub(super) generations: Generations,
     #[serde(default)]
     pub(super) zone: Option<String>,
+    /// Whether this member has a recent status of each other one. The heartbeat sets it in each response.
+    #[serde(default)]
+    pub(super) reachable_members: [bool; MEMBER_COUNT],
 }
+
+/// The recent report of each member that is reachable, by member index.
+pub(super) type Reports = [Option<Report>; MEMBER_COUNT];
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Datagram {
     Message(Message),
-    /// Answers a message whose sender does not know of this machine.
-    Replacement {
-        member_index: usize,
-        member: MemberConfig,
-    },
+    Replacement(Replacement),
+}
+
+/// Answers a message whose sender does not know of this machine, or with `precondition` proposes it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Replacement {
+    pub(super) member_index: usize,
+    pub(super) member: MemberConfig,
+    /// Release 0.3.0 ignores it.
+    #[serde(default)]
+    pub(super) precondition: Option<Precondition>,
 }
 
 /// A request, or with `report` its response.
@@ -113,7 +126,7 @@ impl Heartbeat {
     }
 
     /// Returns the recent reports that were requested after `start_time`.
-    pub(super) fn get_reports(&self, start_time: Instant) -> [Option<Report>; MEMBER_COUNT] {
+    pub(super) fn get_reports(&self, start_time: Instant) -> Reports {
         self.responses.lock().clone().map(|entry| {
             let Response {
                 request_time,
@@ -162,14 +175,55 @@ impl Heartbeat {
             .collect()
     }
 
+    /// Adds to `report` what only the heartbeat knows.
+    fn complete_report(&self, report: &Report) -> Report {
+        Report {
+            reachable_members: self
+                .get_reports(self.session_start)
+                .map(|report| report.is_some()),
+            ..report.clone()
+        }
+    }
+
+    /// Returns whether `replacement` is newer than the known machine and, if it is a proposal, is still safe.
+    fn accepts_replacement(
+        &self,
+        replacement: &Replacement,
+        own_report: Option<&watch::Receiver<Report>>,
+    ) -> bool {
+        let (generations, member_index) = (self.get_generations(), replacement.member_index);
+        let is_satisfied = |precondition: &Precondition| {
+            let mut reports = self.get_reports(self.session_start);
+            if let Some(report) = own_report.map(|report| report.borrow().clone()) {
+                let own_index = report.status.incarnation.member_index;
+                reports[own_index] = Some(report);
+            }
+            precondition.generations == generations
+                && precondition
+                    .find_violation(member_index, &reports)
+                    .is_none()
+        };
+        (generations.0.get(member_index))
+            .is_some_and(|known| replacement.member.generation > *known)
+            && replacement.precondition.as_ref().is_none_or(is_satisfied)
+    }
+
     /// Exchanges newer machines with the sender at `address`. Returns the message, if it needs handling.
-    fn receive_datagram(&self, bytes: &[u8], address: SocketAddr) -> Option<Message> {
+    /// A command has no `own_report`, and tells of no machine, because no member may have accepted its file's.
+    fn receive_datagram(
+        &self,
+        bytes: &[u8],
+        address: SocketAddr,
+        own_report: Option<&watch::Receiver<Report>>,
+    ) -> Option<Message> {
         match decode_datagram(&self.key, bytes)? {
-            Datagram::Replacement {
-                member_index,
-                member,
-            } => {
-                if member.generation > *self.get_generations().0.get(member_index)? {
+            Datagram::Replacement(replacement) => {
+                if self.accepts_replacement(&replacement, own_report) {
+                    let Replacement {
+                        member_index,
+                        member,
+                        ..
+                    } = replacement;
                     self.responses.lock()[member_index] = None;
                     self.members
                         .send_modify(|members| members[member_index] = member);
@@ -182,16 +236,17 @@ impl Heartbeat {
                 let Some(generations) = message.generations else {
                     return (own_generations == Generations::default()).then_some(message);
                 };
-                for member_index in (0..MEMBER_COUNT)
-                    .filter(|index| generations.0[*index] < own_generations.0[*index])
-                {
+                for member_index in (0..MEMBER_COUNT).filter(|index| {
+                    own_report.is_some() && generations.0[*index] < own_generations.0[*index]
+                }) {
                     let member = self.members.borrow()[member_index]
                         .clone()
                         .remove_private_key();
                     self.send_message(
-                        &Datagram::Replacement {
+                        &Replacement {
                             member_index,
                             member,
+                            precondition: None,
                         },
                         address,
                     );
@@ -230,7 +285,7 @@ impl Heartbeat {
             let receive_update = async {
                 let updates = updates.as_mut()?;
                 updates.changed().await.ok()?;
-                Some(updates.borrow().clone())
+                Some(self.complete_report(&updates.borrow()))
             };
             tokio::select! {
                 _ = interval.tick() => {
@@ -240,9 +295,9 @@ impl Heartbeat {
                 }
                 Some(report) = receive_update => self.repeat_responses(&mut last_responses, &report),
                 Ok((length, address)) = self.socket.recv_from(&mut buffer) => {
-                    match (self.receive_datagram(&buffer[..length], address), &own_report) {
+                    match (self.receive_datagram(&buffer[..length], address, own_report.as_ref()), &own_report) {
                         (Some(request @ Message { report: None, .. }), Some(own_report)) => {
-                            let response = Message { report: Some(own_report.borrow().clone()), ..request };
+                            let response = Message { report: Some(self.complete_report(&own_report.borrow())), ..request };
                             self.send_message(&response, address);
                             if self.list_peer_addresses().contains(&address) {
                                 last_responses.insert(address, response);
@@ -326,17 +381,20 @@ impl Heartbeat {
 /// Returns the status of each member that responds within `timeout`.
 pub async fn fetch_statuses(config: &ReplicationConfig, timeout: Duration) -> Result<Statuses> {
     let mut config = config.clone();
-    let reports = exchange_until(&mut config, timeout, |_, reports| !reports.contains(&None));
+    let reports = exchange_until(&mut config, None, timeout, |_, reports| {
+        !reports.contains(&None)
+    });
     Ok(reports.await?.map(|report| Some(report?.status)))
 }
 
-/// Requests reports until `is_complete` or the `timeout`. The members learn each newer machine in `config`,
-/// and `config` gets theirs.
+/// Requests reports until `is_complete` or the `timeout`. `config` gets each newer machine of which a member
+/// tells. Only `proposal` changes a member.
 pub(super) async fn exchange_until(
     config: &mut ReplicationConfig,
+    proposal: Option<&Replacement>,
     timeout: Duration,
-    is_complete: impl Fn(&ReplicationConfig, &[Option<Report>; MEMBER_COUNT]) -> bool,
-) -> Result<[Option<Report>; MEMBER_COUNT]> {
+    is_complete: impl Fn(&ReplicationConfig, &Reports) -> bool,
+) -> Result<Reports> {
     let ip_address = match config.members[0].address.heartbeat.ip() {
         address if address.is_loopback() => address,
         address if address.is_ipv4() => Ipv4Addr::UNSPECIFIED.into(),
@@ -349,6 +407,11 @@ pub(super) async fn exchange_until(
             let reports = heartbeat.get_reports(heartbeat.session_start);
             if is_complete(config, &reports) || heartbeat.session_start.elapsed() >= timeout {
                 return reports;
+            }
+            if let Some(proposal) = proposal {
+                for index in list_peer_indexes(proposal.member_index) {
+                    heartbeat.send_message(proposal, config.members[index].address.heartbeat);
+                }
             }
             tokio::time::sleep(REQUEST_INTERVAL / 5).await;
         }
@@ -378,21 +441,18 @@ mod tests {
     use crate::election::create_standby_and_primary;
     use crate::{MemberAddress, ServerSize};
 
-    #[tokio::test]
-    async fn changed_state_is_sent_unrequested_and_outranks_the_first_response() {
+    fn generate_config() -> (ReplicationConfig, [ReservedPort; 2 * MEMBER_COUNT]) {
         let ports = [(); 2 * MEMBER_COUNT].map(|()| ReservedPort::pick().unwrap());
         let addresses = [0, 2, 4].map(|index| {
             let numbers = [index, index + 1].map(|index| ports[index].get_address().port());
             MemberAddress::new(Ipv4Addr::LOCALHOST.into(), numbers)
         });
         let config = ReplicationConfig::generate(addresses, ServerSize::Small).unwrap();
-        let observer = Heartbeat::bind(&config, addresses[0].heartbeat)
-            .await
-            .unwrap();
-        let responder = Heartbeat::bind(&config, addresses[1].heartbeat)
-            .await
-            .unwrap();
-        let report = watch::Sender::new(Report {
+        (config, ports)
+    }
+
+    fn create_report() -> Report {
+        Report {
             status: create_standby_and_primary(true).1,
             database_id: None,
             has_had_data: true,
@@ -400,7 +460,77 @@ mod tests {
             etcd_epoch: 0,
             generations: Generations::default(),
             zone: None,
-        });
+            reachable_members: Default::default(),
+        }
+    }
+
+    /// Member 0 receives the proposal of a delayed command to replace member 2.
+    #[tokio::test]
+    async fn proposal_is_ignored_after_the_common_peer_has_changed() {
+        type Change = fn(&mut Report);
+        let cases: [(Change, bool); 4] = [
+            (|_| {}, true),
+            (|report| report.status.incarnation.id += 1, false),
+            (|report| report.generations.0[0] = 1, false),
+            (
+                |report| (report.status.is_trusted, report.reachable_members[2]) = (false, true),
+                false,
+            ),
+        ];
+        for (index, (change_report, expects_adoption)) in cases.into_iter().enumerate() {
+            let (config, _ports) = generate_config();
+            let address = config.members[0].address.heartbeat;
+            let heartbeat = Heartbeat::bind(&config, address).await.unwrap();
+            let [own_report, mut peer_report] = [0, 1].map(|member_index| {
+                let mut report = create_report();
+                (report.database_id, report.status.is_trusted) = (Some(1), true);
+                report.status.incarnation.member_index = member_index;
+                report
+            });
+            let proposal = Replacement {
+                member_index: 2,
+                member: config
+                    .generate_machine(2, config.members[2].address)
+                    .unwrap(),
+                precondition: Some(Precondition {
+                    generations: Generations::default(),
+                    peer_incarnations: vec![
+                        own_report.status.incarnation,
+                        peer_report.status.incarnation,
+                    ],
+                    is_old_machine_running: false,
+                }),
+            };
+            change_report(&mut peer_report);
+            // This request time lies in the future, so the report does not expire.
+            heartbeat.record_response(Message {
+                session_id: heartbeat.session_id,
+                request_time: Duration::from_secs(3600),
+                report: Some(peer_report),
+                response_index: 0,
+                generations: None,
+            });
+            let datagram = encode_datagram(&heartbeat.key, &proposal);
+            heartbeat.receive_datagram(&datagram, address, Some(&watch::channel(own_report).1));
+            assert_eq!(
+                heartbeat.get_generations().0[2] != 0,
+                expects_adoption,
+                "case {index}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn changed_state_is_sent_unrequested_and_outranks_the_first_response() {
+        let (config, _ports) = generate_config();
+        let addresses = config.members.each_ref().map(|member| member.address);
+        let observer = Heartbeat::bind(&config, addresses[0].heartbeat)
+            .await
+            .unwrap();
+        let responder = Heartbeat::bind(&config, addresses[1].heartbeat)
+            .await
+            .unwrap();
+        let report = watch::Sender::new(create_report());
         let reports = report.subscribe();
         tokio::spawn(async move { responder.exchange_reports(Some(reports)).await });
         let receive_response = async || loop {

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use super::context::{DATA_DIRECTORY, SEED_MARKER};
 use super::retained_wal::REPAIR_MARKER;
-use super::{flush_record, page_lsns};
+use super::{flush_record, page_lsns, replacement};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{generate_secret, remove_path, write_private_file};
@@ -129,6 +129,8 @@ pub(super) fn start_history(directory: &Path, account: &Account) -> Result<()> {
 /// Like [`start_history`], but the copy of a seed gets a new ID too.
 pub(crate) fn start_restored_history(directory: &Path, account: &Account) -> Result<()> {
     remove_path(&directory.join(SEED_MARKER))?;
+    // It names the original's machines, which may still run.
+    remove_path(&directory.join(replacement::RECORD_FILE))?;
     start_history(directory, account)
 }
 

@@ -1,36 +1,29 @@
 //! Compares data without page maps with the sizes and page versions that release 0.2.0 recorded.
 //!
-//! The first maps accept the files as they are, so this is the last check that can find an earlier loss.
+//! The first maps accept the files as they are, and no peer confirms them while the cluster has no primary.
 //! A size or a version may decrease only if a WAL record has truncated or dropped that file.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use clonesafe_page_guard::{Store, is_unreadable, parse_relation_path};
 use serde::Deserialize;
 
+use super::confirmation::parse_page_lsn;
 use super::context::{Context, DATA_DIRECTORY};
-use super::legacy_visibility::{is_map_stale, read_page_lsn};
-use super::process_group::ProcessGroup;
-use super::timeline::format_lsn;
+use super::removal_records::list_removal_records;
 use super::wal_files::{PAGE_BYTES, WalFiles};
 use crate::error::{IoContext, Result};
-use crate::files::{remove_path, sync_parent};
+use crate::files::remove_path;
 use crate::integrity::{FAILED_SYNC_FILE, locate_legacy_record};
 
 const COMMIT_LOG_DIRECTORY: &str = "pg_xact";
 const MULTIXACT_DIRECTORIES: [&str; 2] = ["pg_multixact/offsets", "pg_multixact/members"];
 const COMMITTED_STATUS: u8 = 1;
 const PAGES_PER_RELATION_FILE: u64 = 1 << 17;
-const DUMP_PROGRAM: &str = "pg_waldump";
-/// Prints the WAL records that truncate or drop files. `pg_waldump` exits with 1 at the end of the WAL.
-const SEARCH_SCRIPT: &str = r#"
-{ "$0" -r Storage -r CLOG -r MultiXact -r Transaction -r Database "$@"; test $? -le 1 || printf '\nfailed\n'; } |
-    grep -E '^failed$|desc: (TRUNCATE|DROP|CREATE_FILE_COPY)| rels:'
-test $? -le 1"#;
 
 /// What the files had after the checkpoint that began at `redo_lsn`, by path in the data directory.
 #[derive(Deserialize)]
@@ -57,7 +50,8 @@ impl Record {
         for (path, recorded_size) in &self.sizes {
             // An unlogged index is built before its initialization fork, so the record can have it.
             let fork_path = directory.join(format!("{}_init", split_path(path).0));
-            if *recorded_size == 0 || fork_path.exists() {
+            // An interrupted start can have removed the visibility maps.
+            if *recorded_size == 0 || fork_path.exists() || path.ends_with("_vm") {
                 continue;
             }
             let index = match File::open(directory.join(path)) {
@@ -80,21 +74,6 @@ impl Record {
             }
         }
         Ok((size < self.sizes[path]).then_some(size / PAGE_BYTES))
-    }
-
-    /// Returns the paths of the visibility maps that replay from `redo_lsn` would leave wrong.
-    fn list_stale_maps(&self, directory: &Path, redo_lsn: u64) -> Vec<PathBuf> {
-        let find_stale_map = |path: &String| {
-            let (relation, first_block) = split_path(path);
-            let map_path = directory.join(format!("{relation}_vm"));
-            let (map, table) = (
-                File::open(&map_path).ok()?,
-                File::open(directory.join(path)).ok()?,
-            );
-            let page_count = table.metadata().ok()?.len() / PAGE_BYTES;
-            is_map_stale(&map, &table, first_block, page_count, redo_lsn).then_some(map_path)
-        };
-        self.sizes.keys().filter_map(find_stale_map).collect()
     }
 
     fn is_page_removed(&self, path: &str, index: u64) -> bool {
@@ -133,36 +112,16 @@ impl Record {
 
     /// Adds the removals in the WAL of all timelines, and returns whether that WAL begins by `redo_lsn`.
     async fn search_wal(&mut self, context: &Context, files: &WalFiles) -> Result<bool> {
-        let mut is_complete = false;
-        for (timeline, mut lsns) in files.list_written_segments().await? {
-            is_complete |= lsns.iter().any(|lsn| *lsn <= self.redo_lsn);
-            lsns.retain(|lsn| lsn + files.segment_bytes > self.redo_lsn);
-            lsns.sort_unstable();
-            // `pg_waldump` stops at a missing segment.
-            for range in lsns.chunk_by(|lsn, next_lsn| lsn + files.segment_bytes == *next_lsn) {
-                let mut command = context.create_command("sh");
-                command.args(["-c", SEARCH_SCRIPT]);
-                command.arg(context.program_directory.join(DUMP_PROGRAM));
-                command.args(["--start", &format_lsn(self.redo_lsn.max(range[0]))]);
-                let path = files.get_path(&files.format_name(timeline, range[0]));
-                command.arg(&path);
-                command.arg(files.format_name(timeline, range[range.len() - 1]));
-                let output = ProcessGroup::run_command(DUMP_PROGRAM, command).await?;
-                for line in output.lines() {
-                    if line == "failed" {
-                        let cause = io::Error::other("pg_waldump was killed, or did not start");
-                        return Err(cause).with_path("search the WAL from", path);
-                    }
-                    self.add_removal(line);
-                }
-            }
+        for line in list_removal_records(context, files, 0, self.redo_lsn).await? {
+            self.add_removal(&line);
         }
-        Ok(is_complete)
+        let mut lsns = files.list_written_segments().await?.into_values().flatten();
+        Ok(lsns.any(|lsn| lsn <= self.redo_lsn))
     }
 }
 
 /// Describes a page that the stopped server in `store` has lost since release 0.2.0 recorded it, and that
-/// replay from `redo_lsn` may not restore. Also removes each visibility map that contradicts its table.
+/// replay from `redo_lsn` may not restore.
 pub(super) async fn find_loss_before_upgrade(
     context: &Context,
     store: &Store,
@@ -189,25 +148,13 @@ pub(super) async fn find_loss_before_upgrade(
             tracing::warn!("ignoring {}, which is damaged", path.display());
             return Ok(None);
         };
-        let stale_maps = record.list_stale_maps(&directory, redo_lsn);
-        Ok(Some((
-            record.list_regressed_pages(&directory)?,
-            stale_maps,
-            record,
-        )))
+        Ok(Some((record.list_regressed_pages(&directory)?, record)))
     };
     let result = tokio::task::spawn_blocking(compare_files).await;
     let result = result.expect("a check does not panic");
-    let Some((mut pages, stale_maps, mut record)) =
-        result.with_path("check", &store.data_directory)?
-    else {
+    let Some((mut pages, mut record)) = result.with_path("check", &store.data_directory)? else {
         return Ok(None);
     };
-    for path in stale_maps {
-        tracing::warn!("removing {}, which contradicts its table", path.display());
-        remove_path(&path)?;
-        sync_parent(&path)?;
-    }
     if !pages.is_empty() && !record.search_wal(context, wal_files).await? {
         tracing::warn!("cannot check the data files, because the WAL since their record is gone");
         return Ok(None);
@@ -240,6 +187,6 @@ fn compute_version(path: &str, bytes: &[u8; 8192]) -> u64 {
     } else if MULTIXACT_DIRECTORIES.contains(&directory) {
         bytes.iter().map(|byte| u64::from(*byte != 0)).sum()
     } else {
-        read_page_lsn(bytes)
+        parse_page_lsn(bytes)
     }
 }

@@ -2,10 +2,12 @@
 
 mod agent;
 mod config;
+mod confirmation;
 mod context;
 pub(crate) mod control_data;
 mod data;
 mod disk;
+mod diverged_wal;
 mod fence;
 mod flush_record;
 mod fork_segment;
@@ -13,13 +15,14 @@ mod heartbeat;
 mod identity;
 mod legacy_peers;
 mod legacy_record;
-mod legacy_visibility;
 mod limits;
 mod page_lsns;
 mod postmaster;
 mod probe;
 mod process_group;
 mod promotion;
+mod proposal;
+mod removal_records;
 mod replacement;
 mod replay_stall;
 mod retained_wal;

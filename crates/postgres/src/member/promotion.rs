@@ -4,12 +4,13 @@
 //! the new timeline would outrank every member that has the later commits. The elector restarts such a
 //! server before any standby follows it, and the next start removes that timeline.
 
-use super::context::Context;
+use super::context::{Context, DATA_DIRECTORY};
 use super::flush_record::read_lsn_record;
 use super::timeline::{format_lsn, read_history, reserve_timelines_before};
 use super::wal_files::WalFiles;
 use crate::error::Result;
 use crate::files::{remove_path, write_private_file};
+use crate::integrity::find_damaged_history;
 
 /// Has the term, and the least LSN at which its timeline may fork. Because of its name's prefix,
 /// `pg_basebackup` omits it and `pg_rewind` removes it.
@@ -32,7 +33,7 @@ pub(super) fn complete_promotion(context: &Context) -> Result<()> {
 pub(super) fn remove_early_fork(context: &Context, wal_files: &WalFiles) -> Result<()> {
     let record_path = context.get_path(RECORD_FILE);
     if let Some((term, required_lsn)) = read_lsn_record(&record_path)
-        && let Some(&(_, fork_lsn)) = read_history(context, term)?.unwrap_or_default().first()
+        && let Some(fork_lsn) = read_fork_lsn(context, term)?
         && fork_lsn < required_lsn
     {
         let [fork_lsn, required_lsn] = [fork_lsn, required_lsn].map(format_lsn);
@@ -45,4 +46,12 @@ pub(super) fn remove_early_fork(context: &Context, wal_files: &WalFiles) -> Resu
         wal_files.remove_later_timelines(term - 1)?;
     }
     remove_path(&record_path)
+}
+
+/// Returns `None` if the timeline `term` has not begun, and 0 if the promotion has copied an invalid history.
+fn read_fork_lsn(context: &Context, term: u32) -> Result<Option<u64>> {
+    match read_history(context, term) {
+        Err(_) if find_damaged_history(&context.get_path(DATA_DIRECTORY)).is_some() => Ok(Some(0)),
+        history => Ok(history?.unwrap_or_default().first().map(|entry| entry.1)),
+    }
 }

@@ -10,14 +10,16 @@ use tokio_postgres::{Client, NoTls};
 
 use super::config::{MemberAddress, MemberConfig, ReplicationConfig};
 use super::context::Context;
-use super::heartbeat::{Report, exchange_until};
+use super::heartbeat::{Replacement, Reports, exchange_until};
+use super::proposal::{Precondition, is_machine_running, list_peer_indexes};
 use crate::election::MEMBER_COUNT;
 use crate::error::{PostgresError, Result};
 use crate::files::write_private_file;
 
 /// In a member's directory. A member that loses it learns the same from its peers.
-const RECORD_FILE: &str = "members.json";
+pub(super) const RECORD_FILE: &str = "members.json";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_SQL: &str =
@@ -77,14 +79,34 @@ async fn lock_member(
     }
 }
 
-fn refuse_replacement(cause: &str) -> Result<()> {
+/// Returns whether each of `sessions` is still open, and so holds its lock.
+async fn are_locks_held(sessions: &[Client]) -> bool {
+    for session in sessions {
+        let result = tokio::time::timeout(LOCK_TIMEOUT, session.batch_execute("SELECT")).await;
+        if !matches!(result, Ok(Ok(()))) {
+            return false;
+        }
+    }
+    true
+}
+
+fn refuse_replacement<T>(cause: &str) -> Result<T> {
     Err(PostgresError::ReplacementFailed(format!(
         "{cause}; nothing was changed"
     )))
 }
 
+/// Returns whether both peers of the member `member_index` report the machines in `config`.
+fn is_adopted(config: &ReplicationConfig, member_index: usize, reports: &Reports) -> bool {
+    let peers = list_peer_indexes(member_index)
+        .into_iter()
+        .flat_map(|index| &reports[index]);
+    (config.get_generations()).is_admitted_by(peers.map(|report| report.generations))
+}
+
 /// Gives the member `member_index` a new machine in the file at `config_path`, and returns once both other
-/// members have fenced its old one. `ports` defaults to the old machine's. A repeated call resumes.
+/// members have fenced its old one. `ports` defaults to the old machine's. A repeated call resumes if a member
+/// has accepted the new machine, and otherwise starts again with all checks.
 pub async fn replace_member(
     config_path: &Path,
     member_index: usize,
@@ -93,22 +115,20 @@ pub async fn replace_member(
 ) -> Result<()> {
     let mut config = ReplicationConfig::load(config_path)?;
     config.get_member(member_index)?;
-    let peer_indexes = [1, 2].map(|offset| (member_index + offset) % MEMBER_COUNT);
-    let is_adopted = |config: &ReplicationConfig, reports: &[Option<Report>; MEMBER_COUNT]| {
-        let peers = peer_indexes.iter().flat_map(|index| &reports[*index]);
-        config
-            .get_generations()
-            .is_admitted_by(peers.map(|report| report.generations))
-    };
     // Any two commands have a peer in common, so the later one reads the result of the earlier one.
-    let [first_lock, second_lock] = peer_indexes.map(|index| lock_member(&config, index));
-    let locks = tokio::join!(first_lock, second_lock);
-    let file_generations = config.get_generations();
-    let reports = exchange_until(&mut config, STATUS_TIMEOUT, |config, reports| {
-        is_adopted(config, reports) && reports[member_index].is_some()
+    let [first_lock, second_lock] =
+        list_peer_indexes(member_index).map(|index| lock_member(&config, index));
+    let (first_lock, second_lock) = tokio::join!(first_lock, second_lock);
+    let mut file_generations = config.get_generations();
+    let reports = exchange_until(&mut config, None, STATUS_TIMEOUT, |config, reports| {
+        is_adopted(config, member_index, reports) && reports[member_index].is_some()
     })
     .await?;
-    let is_running = reports[member_index].is_some();
+    let accepted_index = config.adopt_pending_machine();
+    if let Some(index) = accepted_index {
+        file_generations.0[index] = config.members[index].generation;
+    }
+    let is_running = is_machine_running(member_index, &reports);
     for (index, member) in config.members.iter().enumerate() {
         if member.generation != file_generations.0[index] && (index != member_index || is_running) {
             return refuse_replacement(&format!(
@@ -123,39 +143,114 @@ pub async fn replace_member(
         member.address.heartbeat.port(),
     ];
     let address = MemberAddress::new(ip_address, ports.unwrap_or(old_ports));
-    if member.address != address || member.private_key.is_empty() {
-        for index in peer_indexes {
-            let problem = match &reports[index] {
-                None => "is unreachable",
-                Some(report) if !report.controls_server => "runs release 0.2.0",
-                Some(report) if report.database_id.is_none() => "has no data yet",
-                Some(report) if report.generations != config.get_generations() => {
-                    "has not adopted the last replacement"
-                }
-                Some(report) if is_running && !report.status.is_trusted => {
-                    "is not trusted, so the running machine can have the only copy of a commit"
-                }
-                Some(_) => continue,
-            };
+    let is_resumed = member.address == address && accepted_index == Some(member_index);
+    if !is_resumed {
+        let is_in_use = is_running && is_adopted(&config, member_index, &reports);
+        if member.address == address && (member.generation == 0 || is_in_use) {
             return refuse_replacement(&format!(
-                "member {index} {problem}, and both other members must work"
+                "member {member_index} already has the address {}",
+                address.postgres
             ));
         }
-        if let (Err(cause), _) | (_, Err(cause)) = &locks {
-            return refuse_replacement(cause);
-        }
-        config.assign_machine(member_index, address)?;
-    } else if member.generation == 0 {
-        return refuse_replacement(&format!(
-            "member {member_index} already has the address {}",
-            address.postgres
-        ));
+        let precondition = check_peers(&config, member_index, &reports)?;
+        let sessions = match (first_lock, second_lock) {
+            (Ok(first_session), Ok(second_session)) => [first_session, second_session],
+            (Err(cause), _) | (_, Err(cause)) => return refuse_replacement(&cause),
+        };
+        // This lock excludes a concurrent command even after the common peer's restart.
+        let _old_machine_session = match reports[member_index] {
+            Some(_) => lock_member(&config, member_index).await.ok(),
+            None => None,
+        };
+        let machine = config.generate_machine(member_index, address)?;
+        let proposal = Replacement {
+            member_index,
+            member: machine.clone().remove_private_key(),
+            precondition: Some(precondition),
+        };
+        config.pending_machine = Some((member_index, machine));
+        propose_machine(&mut config, config_path, &proposal, &sessions).await?;
     }
-    config.save_file(config_path)?;
+    wait_for_adoption(&mut config, member_index).await?;
+    config.save_file(config_path)
+}
+
+/// Returns the precondition that `reports` satisfy, or refuses the replacement of the member `member_index`.
+fn check_peers(
+    config: &ReplicationConfig,
+    member_index: usize,
+    reports: &Reports,
+) -> Result<Precondition> {
+    let peers = list_peer_indexes(member_index)
+        .into_iter()
+        .flat_map(|index| &reports[index]);
+    // An interrupted command of release 0.3.0 leaves a generation in the file that no member has.
+    let mut generations = config.get_generations();
+    let peer_generations = peers
+        .clone()
+        .map(|report| report.generations.0[member_index]);
+    generations.0[member_index] = peer_generations.fold(generations.0[member_index], u64::min);
+    let precondition = Precondition {
+        generations,
+        peer_incarnations: peers.map(|report| report.status.incarnation).collect(),
+        is_old_machine_running: is_machine_running(member_index, reports),
+    };
+    match precondition.find_violation(member_index, reports) {
+        Some(cause) => refuse_replacement(&cause),
+        None => Ok(precondition),
+    }
+}
+
+/// Saves the pending machine of `config`, and returns once a peer has accepted `proposal` for it. `sessions`
+/// hold the locks.
+async fn propose_machine(
+    config: &mut ReplicationConfig,
+    config_path: &Path,
+    proposal: &Replacement,
+    sessions: &[Client],
+) -> Result<()> {
+    let (member_index, mut saved_config) = (proposal.member_index, config.clone());
+    saved_config.save_file(config_path)?;
+    // Saving can take long, and an agent of release 0.3.0 does not check the precondition.
+    let reports = exchange_until(config, None, STATUS_TIMEOUT, |_, reports| {
+        list_peer_indexes(member_index)
+            .iter()
+            .all(|index| reports[*index].is_some())
+    })
+    .await?;
+    let mut violation = (proposal.precondition.as_ref())
+        .and_then(|precondition| precondition.find_violation(member_index, &reports));
+    if violation.is_none() && !are_locks_held(sessions).await {
+        violation = Some("the session with the lock on a member has ended".to_owned());
+    }
+    if let Some(cause) = violation {
+        saved_config.pending_machine = None;
+        saved_config.save_file(config_path)?;
+        return refuse_replacement(&cause);
+    }
+    exchange_until(config, Some(proposal), PROPOSAL_TIMEOUT, |config, _| {
+        config.get_generations() != saved_config.get_generations()
+    })
+    .await?;
+    match config.adopt_pending_machine() {
+        Some(_) => Ok(()),
+        None => Err(PostgresError::ReplacementFailed(
+            "neither other member has accepted the new machine, because they do not reach each other or \
+             their state has changed; repeat this command"
+                .to_owned(),
+        )),
+    }
+}
+
+/// Returns once both peers have fenced each predecessor of the machine that `config` has for `member_index`.
+async fn wait_for_adoption(config: &mut ReplicationConfig, member_index: usize) -> Result<()> {
     let generation = config.members[member_index].generation;
-    let reports = exchange_until(&mut config, ADOPTION_TIMEOUT, is_adopted).await?;
+    let reports = exchange_until(config, None, ADOPTION_TIMEOUT, |config, reports| {
+        is_adopted(config, member_index, reports)
+    })
+    .await?;
     let cause = match config.members[member_index].generation == generation {
-        true if is_adopted(&config, &reports) => return Ok(()),
+        true if is_adopted(config, member_index, &reports) => return Ok(()),
         true => format!(
             "not both other members have confirmed it within {ADOPTION_TIMEOUT:?}; repeat this command"
         ),

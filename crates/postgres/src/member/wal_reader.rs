@@ -68,6 +68,33 @@ impl<'a> WalReader<'a> {
             .map(|record| record.0))
     }
 
+    /// Returns whether a valid record starts between `start_lsn` and the end of that segment, whatever
+    /// holes precede it.
+    pub(super) fn has_record_from(&mut self, start_lsn: u64) -> io::Result<bool> {
+        let segment_bytes = self.files.segment_bytes;
+        let page_end = (start_lsn + 1).next_multiple_of(PAGE_BYTES);
+        let segment_end = (start_lsn + 1).next_multiple_of(segment_bytes);
+        let mut lsn = start_lsn.next_multiple_of(RECORD_ALIGNMENT);
+        while lsn < segment_end {
+            let (record_lsn, step_bytes) = match lsn < page_end {
+                true => (
+                    self.load_record(lsn, 0)?.map(|record| record.0),
+                    RECORD_ALIGNMENT,
+                ),
+                false => (self.find_first_record(lsn)?, PAGE_BYTES),
+            };
+            // An old record in a recycled file links to an LSN that is at least one segment earlier.
+            if record_lsn.is_some_and(|record_lsn| {
+                let linked_lsn = u64::from_ne_bytes(get_field(&self.record, PREVIOUS_LSN_OFFSET));
+                record_lsn.saturating_sub(linked_lsn) < segment_bytes
+            }) {
+                return Ok(true);
+            }
+            lsn += step_bytes;
+        }
+        Ok(false)
+    }
+
     /// Returns the end and the timeline of the last of the consecutive valid records from `start`, or
     /// `start` if there is none. Their files are synced. Only a record changes the timeline, because no
     /// checksum covers a page's header.

@@ -54,9 +54,13 @@ pub(super) fn verify_file_hashes(data_directory: &Path) -> Result<()> {
             Ok(Some(expected)) => {
                 let actual = inspect_data(data_directory)?;
                 if actual.get(CONTROL_FILE) == expected.get(CONTROL_FILE) {
-                    let cause = find_difference(&expected, &actual);
-                    return cause.map_or(Ok(()), |cause| {
-                        Err(PostgresError::DamagedCopy { marker_path, cause })
+                    if let Some(cause) = find_difference(&expected, &actual) {
+                        return Err(PostgresError::DamagedCopy { marker_path, cause });
+                    }
+                    let extra_path = actual.keys().find(|path| !expected.contains_key(*path));
+                    return extra_path.map_or(Ok(()), |path| {
+                        let cause = format!("{path} did not exist at the shutdown");
+                        Err(PostgresError::MixedCopy { marker_path, cause })
                     });
                 }
                 format!("{CONTROL_FILE} is from another shutdown than {RECORD_FILE}")

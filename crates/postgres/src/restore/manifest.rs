@@ -119,10 +119,8 @@ fn list_names(directory: &Path) -> impl Iterator<Item = OsString> {
 /// under them that are no part of the backup, such as `lost+found` or another major version's directory.
 fn link_tablespaces(data_directory: &Path, listed_paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let is_listed = |prefix: &Path| listed_paths.iter().any(|path| path.starts_with(prefix));
-    // The server refuses a map that it cannot read.
-    let map = fs::read(data_directory.join("tablespace_map")).unwrap_or_default();
     let mut unlisted_paths = Vec::new();
-    for (tablespace_id, location) in parse_tablespace_map(&map) {
+    for (tablespace_id, location) in read_tablespace_map(data_directory) {
         let relative_path = Path::new("pg_tblspc").join(tablespace_id.to_string());
         if !is_listed(&relative_path) {
             unlisted_paths.push(relative_path);
@@ -139,7 +137,9 @@ fn link_tablespaces(data_directory: &Path, listed_paths: &[PathBuf]) -> Result<V
 }
 
 /// Each line has a tablespace's ID, a space and its location. A backslash escapes the next byte.
-fn parse_tablespace_map(content: &[u8]) -> Vec<(u32, OsString)> {
+pub(super) fn read_tablespace_map(data_directory: &Path) -> Vec<(u32, OsString)> {
+    // The server refuses a map that it cannot read.
+    let content = fs::read(data_directory.join("tablespace_map")).unwrap_or_default();
     let mut lines = vec![Vec::new()];
     let mut bytes = content.iter().copied();
     while let Some(byte) = bytes.next() {

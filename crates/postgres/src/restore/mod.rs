@@ -5,6 +5,7 @@
 
 mod archive;
 pub(crate) mod file_hashes;
+pub(crate) mod links;
 pub(crate) mod manifest;
 pub(crate) mod origin;
 pub(crate) mod settings;
@@ -23,7 +24,7 @@ use self::file_hashes::{
     clear_file_hashes, has_file_hashes, record_file_hashes, verify_file_hashes,
 };
 use self::manifest::verify_base_backup;
-use self::origin::{PENDING_FILE, bind_data, has_own_binding};
+use self::origin::{PENDING_FILE, bind_data, check_start_files, has_own_binding};
 use self::settings::{
     RECOVERY_SETTINGS, RECOVERY_SIGNAL, append_setting, disable_archiving, has_recovery_signal,
     has_setting, is_base_backup, remove_settings,
@@ -153,6 +154,7 @@ impl RestoredData {
         let directory = &self.directory.path;
         kill_server_processes(&self.get_path(DATA_DIRECTORY))?;
         verify_base_backup(directory)?;
+        check_start_files(&self.get_path(DATA_DIRECTORY))?;
         self.verify_pages()?;
         let standby_path = self.get_path("data/standby.signal");
         if !has_recovery_signal(directory) {

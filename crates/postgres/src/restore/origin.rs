@@ -4,24 +4,29 @@
 
 use std::fs;
 use std::io::Write;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use clonesafe_page_guard::skip_missing;
 use clonesafe_transport::read_file_binding;
 
 use super::RestoredData;
 use super::file_hashes::{clear_file_hashes, has_file_hashes, verify_file_hashes};
+use super::links::list_paths;
 use super::settings::{LABEL_FILE, has_recovery_signal, is_base_backup};
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
-use crate::files::{persist_file, stage_file};
+use crate::files::{generate_secret, persist_file, remove_path, stage_file, write_private_file};
 use crate::initdb::DATA_DIRECTORY;
+use crate::integrity::LOSS_ACCEPTANCE_FILE;
 use crate::member::DATA_MARKER;
 
 /// Exists from the start of a restore until the data's end is accepted.
 pub(crate) const PENDING_FILE: &str = "data/restore-pending";
 /// Has its own binding. A base backup includes it, and so stays a copy if another server has recovered it.
 const BINDING_FILE: &str = "clonesafe_binding";
+/// Each start replaces the file with this prefix by one with another name, so a mix of two copies has two.
+const START_FILE_PREFIX: &str = "clonesafe_start_";
 /// The lines of `backup_label` in the data that a member has fetched from a peer.
 const MEMBER_COPY_LINES: [&str; 2] = ["LABEL: clonesafe member copy", "BACKUP METHOD: pg_rewind"];
 
@@ -74,6 +79,7 @@ pub fn accept_moved_data(directory: &Path) -> Result<()> {
         Ok(()) | Err(PostgresError::CopiedData(_)) => {}
         result => return result,
     }
+    check_start_files(&data_directory)?;
     // A member's start compares its data with its page maps, or with the record of release 0.2.0.
     if !data.get_path(DATA_MARKER).exists() {
         verify_file_hashes(&data_directory)?;
@@ -81,11 +87,33 @@ pub fn accept_moved_data(directory: &Path) -> Result<()> {
     write_binding(&data_directory, &data.account)
 }
 
+/// Refuses a copy that was written over data from another start, unless the operator has accepted that.
+pub(super) fn check_start_files(data_directory: &Path) -> Result<()> {
+    let marker_path = data_directory.join(LOSS_ACCEPTANCE_FILE);
+    if list_start_files(data_directory)?.len() > 1 && !marker_path.exists() {
+        let cause = format!("it has several files {START_FILE_PREFIX}*");
+        return Err(PostgresError::MixedCopy { marker_path, cause });
+    }
+    Ok(())
+}
+
+fn list_start_files(data_directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = list_paths(data_directory)?;
+    paths.retain(|path| {
+        (path.file_name())
+            .is_some_and(|name| name.as_bytes().starts_with(START_FILE_PREFIX.as_bytes()))
+    });
+    Ok(paths)
+}
+
 /// Replaces the binding of `data_directory`. Each start does so, which also exposes an earlier copy that
 /// is written back over the same files.
 pub(crate) fn bind_data(data_directory: &Path, account: &Account) -> Result<()> {
     clear_file_hashes(data_directory, account)?;
-    write_binding(data_directory, account)
+    write_binding(data_directory, account)?;
+    (list_start_files(data_directory)?.iter()).try_for_each(|path| remove_path(path))?;
+    let name = format!("{START_FILE_PREFIX}{}", &generate_secret()?[..16]);
+    write_private_file(&data_directory.join(name), "", account)
 }
 
 fn write_binding(data_directory: &Path, account: &Account) -> Result<()> {

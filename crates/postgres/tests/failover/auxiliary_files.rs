@@ -24,6 +24,9 @@ pub fn assert_no_damage(cluster: &Cluster) {
             "is damaged",
             "is zeroed",
             "bytes instead of",
+            "has returned after",
+            "no longer exists",
+            "was replaced by",
             "corrupt or outdated",
             "missing or invalid",
         ]

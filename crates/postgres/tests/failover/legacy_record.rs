@@ -9,17 +9,19 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, POLLER};
 use crate::damaged_files::{query_text, stop_members};
 
-const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
-const COUNT_QUERY: &str = "SELECT count(*)::text FROM payments";
+pub const RECORD_FILE: &str = "data/global/pgsql_tmp_clonesafe_file_sizes";
+pub const COUNT_QUERY: &str = "SELECT count(*)::text FROM payments";
 
 /// Also returns the members' indexes, primary first, and the path of `payments`, which each has recorded.
-async fn create_recorded_tables() -> (Cluster, [usize; MEMBER_COUNT], String) {
+pub async fn create_recorded_tables() -> (Cluster, [usize; MEMBER_COUNT], String) {
     let cluster = Cluster::start_released().await;
     let indexes = cluster.wait_until_healthy().await;
     let client = cluster.connect_member(indexes[0]).await;
     let statements = "CREATE TABLE dropped AS SELECT 1;
         CREATE TABLE payments WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 1000) AS id";
     client.batch_execute(statements).await.unwrap();
+    // This sets the hints, so that no later statement logs an image of each page.
+    query_text(&client, COUNT_QUERY).await;
     let path = query_text(&client, "SELECT pg_relation_filepath('payments')").await;
     for index in indexes {
         let member_client = cluster.connect_member(index).await;
@@ -36,7 +38,7 @@ async fn create_recorded_tables() -> (Cluster, [usize; MEMBER_COUNT], String) {
     (cluster, indexes, path)
 }
 
-fn open_table(cluster: &Cluster, index: usize, path: &str) -> File {
+pub fn open_table(cluster: &Cluster, index: usize, path: &str) -> File {
     let path = cluster.get_directory(index).join("data").join(path);
     File::options().write(true).open(path).unwrap()
 }
@@ -47,7 +49,7 @@ fn start_upgraded_member(cluster: &mut Cluster, index: usize) {
 }
 
 /// Returns the row count of the member `index` in a healthy cluster, and whether it was rebuilt.
-async fn inspect_member(cluster: &Cluster, index: usize) -> (u32, bool) {
+pub async fn inspect_member(cluster: &Cluster, index: usize) -> (u32, bool) {
     cluster.wait_until_healthy().await;
     let row_count = query_text(&cluster.connect_member(index).await, COUNT_QUERY).await;
     let damaged_path = cluster.get_directory(index).join("data.damaged-1");
@@ -159,5 +161,5 @@ async fn visibility_map_that_lost_a_write_before_the_upgrade_is_removed() {
         start_upgraded_member(&mut cluster, index);
         assert_eq!(inspect_member(&cluster, index).await, (999, false));
     }
-    assert_eq!([intact_path.exists(), stale_path.exists()], [true, false]);
+    assert_eq!([intact_path.exists(), stale_path.exists()], [false, false]);
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use clonesafe_page_guard::Store;
 
+use crate::cluster::Statuses;
 use crate::damaged_files::{query_text, stop_members};
 use crate::damaged_pages::{Scenario, zero_first_page};
 use crate::page_guard::{evict_relation, overwrite_file, prepare_eviction, wait_for_damage};
@@ -88,4 +89,49 @@ async fn primary_with_a_damaged_metadata_file_fails_over() {
         wait_for_damage(&scenario, primary, log_offset).await;
         scenario.assert_amount_on_all_members("1").await;
     }
+}
+
+#[tokio::test]
+async fn standby_with_a_zeroed_history_or_settings_file_is_rebuilt() {
+    let (mut scenario, [_, stopped, running]) = Scenario::start_with_faults("").await;
+    let get_term = |statuses: &Statuses| Some(statuses[stopped].as_ref()?.term);
+    let term = scenario
+        .cluster
+        .wait_for_statuses("the term", get_term)
+        .await;
+    let history_name = format!("pg_wal/{term:08X}.history");
+    for (index, name) in [(stopped, &*history_name), (running, "postgresql.auto.conf")] {
+        if index == stopped {
+            stop_members(&mut scenario.cluster, &[index]);
+        }
+        overwrite_file(
+            &get_store(&scenario, index).data_directory.join(name),
+            &[0; 20],
+        );
+        if index == stopped {
+            scenario.cluster.start_member(index);
+        }
+        wait_for_damage(&scenario, index, 0).await;
+        scenario.assert_amount_on_all_members("1").await;
+        scenario.assert_damage_is_kept(index);
+    }
+}
+
+#[tokio::test]
+async fn standby_whose_data_fails_each_session_is_rebuilt() {
+    let (mut scenario, [primary, standby, _]) = Scenario::start_with_faults("").await;
+    let path = get_store(&scenario, standby)
+        .data_directory
+        .join("base/5/pg_filenode.map");
+    let old_contents = fs::read(&path).unwrap();
+    let client = scenario.cluster.connect_member(primary).await;
+    for statement in ["REINDEX TABLE pg_class", "CHECKPOINT"] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    scenario.assert_amount_on_all_members("1").await;
+    stop_members(&mut scenario.cluster, &[standby]);
+    overwrite_file(&path, &old_contents);
+    scenario.cluster.start_member(standby);
+    scenario.assert_amount_on_all_members("1").await;
+    scenario.assert_damage_is_kept(standby);
 }

@@ -511,3 +511,65 @@ async fn statements_between_crashes_are_no_damage() {
     }
     assert_no_damage(&scenario.cluster);
 }
+
+/// Deletes the rows of `balance` on all members, and returns its file on the member `index` from before.
+async fn truncate_balance(scenario: &Scenario, primary: usize, index: usize) -> Vec<u8> {
+    let old_contents = fs::read(scenario.get_table_file(index)).unwrap();
+    let client = scenario.cluster.connect_member(primary).await;
+    client.batch_execute("DELETE FROM balance").await.unwrap();
+    let is_truncated = async || {
+        client.batch_execute("VACUUM balance").await.unwrap();
+        (0..MEMBER_COUNT).all(|index| scenario.get_table_file(index).metadata().unwrap().len() == 0)
+    };
+    POLLER.wait_until("the truncation", is_truncated).await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    scenario.assert_amount_on_all_members("0").await;
+    scenario.run_checkpoints().await;
+    old_contents
+}
+
+#[tokio::test]
+async fn stopped_standby_whose_truncation_is_reverted_is_rebuilt() {
+    let (mut scenario, [primary, standby, _]) = Scenario::start().await;
+    let old_contents = truncate_balance(&scenario, primary, standby).await;
+    stop_members(&mut scenario.cluster, &[standby]);
+    overwrite_file(&scenario.get_table_file(standby), &old_contents);
+    scenario.cluster.start_member(standby);
+    scenario.assert_amount_on_all_members("0").await;
+    scenario.assert_damage_is_kept(standby);
+}
+
+#[tokio::test]
+async fn primary_returns_no_row_of_a_truncation_that_was_just_reverted() {
+    let (scenario, [primary, ..]) = Scenario::start().await;
+    let old_contents = truncate_balance(&scenario, primary, primary).await;
+    let client = scenario.cluster.connect_member(primary).await;
+    signal_agents(&scenario, Signal::STOP);
+    overwrite_file(&scenario.get_table_file(primary), &old_contents);
+    let result = client.batch_execute("TABLE balance").await;
+    signal_agents(&scenario, Signal::CONT);
+    assert!(result.is_err(), "the removed page was used");
+    wait_for_damage(&scenario, primary, 0).await;
+    scenario.assert_amount_on_all_members("0").await;
+}
+
+#[tokio::test]
+async fn lost_file_of_an_empty_table_is_created_again() {
+    let (mut scenario, [primary, stopped, running]) = Scenario::start_with_faults("").await;
+    let client = scenario.cluster.connect_member(primary).await;
+    // The table gets a new file.
+    client.batch_execute("TRUNCATE balance").await.unwrap();
+    scenario.table_path = query_text(&client, "SELECT pg_relation_filepath('balance')").await;
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    scenario.assert_amount_on_all_members("0").await;
+    scenario.run_checkpoints().await;
+    stop_members(&mut scenario.cluster, &[stopped]);
+    fs::remove_file(scenario.get_table_file(stopped)).unwrap();
+    scenario.cluster.start_member(stopped);
+    scenario.assert_amount_on_all_members("0").await;
+
+    fs::remove_file(scenario.get_table_file(running)).unwrap();
+    let has_file = async || scenario.get_table_file(running).exists();
+    POLLER.wait_until("the new file", has_file).await;
+    scenario.assert_amount_on_all_members("0").await;
+}

@@ -1,7 +1,14 @@
 //! A member's machine is replaced by one with another address.
 
-use clonesafe_postgres::{Role, find_postgres_directory, replace_member};
+use std::fs;
+use std::time::Duration;
+
+use clonesafe_postgres::{
+    ReplicationConfig, Role, fetch_statuses, find_postgres_directory, replace_member,
+};
+use clonesafe_transport::ReservedPort;
 use rustix::process::Signal;
+use serde_json::{Value, json};
 use tokio::process::Command;
 
 use crate::cluster::{Cluster, OLD_MACHINE, POLLER, Statuses, find_primary};
@@ -154,9 +161,9 @@ async fn unchanged_address_concurrent_command_and_stale_file_are_refused() {
     assert!(error.contains("predates the replacement"), "{error}");
 }
 
-#[tokio::test]
-async fn running_machine_is_not_replaced_while_a_peer_is_untrusted() {
-    let (mut cluster, _writer, [primary, restarted, _]) = start_writing("").await;
+/// Returns a cluster with an untrusted standby, and the index of its primary.
+async fn start_with_untrusted_standby() -> (Cluster, Writer, usize) {
+    let (mut cluster, writer, [primary, restarted, _]) = start_writing("").await;
     // The restarted standby cannot stream, so it cannot become trusted.
     let rules_path = cluster.get_directory(primary).join("data/pg_hba.conf");
     std::fs::write(rules_path, "host all all all scram-sha-256\n").unwrap();
@@ -172,8 +179,82 @@ async fn running_machine_is_not_replaced_while_a_peer_is_untrusted() {
         matches!(statuses[restarted].as_ref()?.role, Role::Standby { .. }).then_some(())
     };
     cluster.wait_for_statuses("a standby", find_standby).await;
+    (cluster, writer, primary)
+}
+
+#[tokio::test]
+async fn running_machine_is_not_replaced_while_a_peer_is_untrusted() {
+    let (mut cluster, _writer, primary) = start_with_untrusted_standby().await;
     let error = cluster.replace_machine(primary).await.unwrap_err();
     assert!(error.to_string().contains("is not trusted"), "{error}");
+}
+
+#[tokio::test]
+async fn running_machine_that_only_its_peers_reach_is_not_replaced_while_one_is_untrusted() {
+    let (mut cluster, _writer, primary) = start_with_untrusted_standby().await;
+    let silent_port = ReservedPort::pick().unwrap();
+    let mut config = serde_json::to_value(&cluster.config).unwrap();
+    config["members"][primary]["address"]["heartbeat"] = json!(silent_port.get_address());
+    fs::write(cluster.get_config_path(), config.to_string()).unwrap();
+    let error = cluster.replace_machine(primary).await.unwrap_err();
+    assert!(error.to_string().contains("is not trusted"), "{error}");
+}
+
+#[tokio::test]
+async fn file_of_an_interrupted_command_replaces_no_machine_without_the_checks() {
+    let (cluster, _writer, primary) = start_with_untrusted_standby().await;
+    let ports = [(); 2].map(|()| ReservedPort::pick().unwrap());
+    let [postgres, heartbeat] = ports.each_ref().map(ReservedPort::get_address);
+    let original = serde_json::to_value(&cluster.config).unwrap();
+    let mut machine = original["members"][primary].clone();
+    machine["address"] = json!({"postgres": postgres, "heartbeat": heartbeat});
+    machine["generation"] = json!(1_u64 << 32);
+    // Release 0.3.0 saves the machine among the members.
+    let [mut pending_config, mut released_config] = [original.clone(), original];
+    pending_config["pending_machine"] = json!([primary, machine]);
+    released_config["members"][primary] = machine;
+    let path = cluster.get_directory(primary).with_extension("json");
+    for config in [released_config, pending_config] {
+        fs::write(&path, config.to_string()).unwrap();
+        let config = ReplicationConfig::load(&path).unwrap();
+        fetch_statuses(&config, Duration::from_secs(1))
+            .await
+            .unwrap();
+        let numbers = Some([postgres.port(), heartbeat.port()]);
+        let error = replace_member(&path, primary, postgres.ip(), numbers)
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("is not trusted"), "{error}");
+    }
+    assert_eq!(
+        cluster.wait_for_statuses("a primary", find_primary).await,
+        primary
+    );
+}
+
+#[tokio::test]
+async fn accepted_machine_is_resumed_and_its_address_is_refused_once_it_runs() {
+    let mut cluster = Cluster::start("").await;
+    let [_, replaced, _] = cluster.wait_until_healthy().await;
+    let mut interrupted_config = serde_json::to_value(&cluster.config).unwrap();
+    cluster.replace_machine(replaced).await.unwrap();
+    let expected = serde_json::to_value(&cluster.config).unwrap();
+    interrupted_config["pending_machine"] = json!([replaced, expected["members"][replaced]]);
+    let path = cluster.get_config_path();
+    fs::write(&path, interrupted_config.to_string()).unwrap();
+    let repeat_command =
+        async || replace_member(&path, replaced, [127, 0, 0, 1].into(), None).await;
+    repeat_command().await.unwrap();
+    let config: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    assert!(config == expected, "the file has another machine");
+
+    cluster.start_member(replaced);
+    cluster.wait_until_healthy().await;
+    let error = repeat_command().await.unwrap_err();
+    assert!(
+        error.to_string().contains("already has the address"),
+        "{error}"
+    );
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use clonesafe_postgres::{MEMBER_COUNT, RestoreServer, Role, accept_data_loss, accept_moved_data};
 
-use crate::cluster::{Cluster, POLLER, Statuses};
+use crate::cluster::{Cluster, OLD_MACHINE, POLLER, Statuses};
 use crate::writer::{Writer, start_writing};
 
 pub async fn restore_member(directory: &Path) {
@@ -206,4 +206,57 @@ async fn member_does_not_start_on_a_backup_that_differs_from_its_manifest() {
     }
     cluster.start_member(standby);
     cluster.wait_for_reason(standby, "pg_verifybackup").await;
+}
+
+#[tokio::test]
+async fn members_copy_that_is_written_over_later_files_is_refused() {
+    let mut cluster = Cluster::start("").await;
+    cluster.wait_until_healthy().await;
+    let run_script = |cluster: &Cluster, script: &str| {
+        let mut command = Command::new("sh");
+        let status = command
+            .args(["-ec", script])
+            .arg(cluster.get_directory(0))
+            .status();
+        assert!(status.unwrap().success(), "{script} failed");
+    };
+    cluster.kill_member(0);
+    run_script(&cluster, r#"cp -a "$0" "$0.copy""#);
+    cluster.start_member(0);
+    cluster.wait_until_healthy().await;
+    cluster.kill_all_members();
+    run_script(&cluster, r#"cp -aT "$0.copy" "$0""#);
+    let directory = cluster.get_directory(0);
+    let errors = [
+        accept_moved_data(&directory).err(),
+        RestoreServer::recover_data(&directory).await.err(),
+    ];
+    for error in errors {
+        let message = error.expect("the mixed data was accepted").to_string();
+        assert!(
+            message.contains("written over other data"),
+            "the error is wrong: {message}"
+        );
+    }
+    run_script(&cluster, r#"rm -r "$0"; mv "$0.copy" "$0""#);
+    restore_member(&directory).await;
+}
+
+#[tokio::test]
+async fn restored_member_uses_only_the_addresses_in_its_file() {
+    let (mut cluster, writer, [_, kept_index, replaced_index]) = start_writing("").await;
+    let old_config = cluster.config.clone();
+    cluster.replace_machine(replaced_index).await.unwrap();
+    cluster.wait_for_exit(OLD_MACHINE);
+    cluster.start_member(replaced_index);
+    writer.assert_recovery(&cluster).await;
+    cluster.kill_all_members();
+    for index in (0..MEMBER_COUNT).filter(|index| *index != kept_index) {
+        fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+    }
+    restore_member(&cluster.get_directory(kept_index)).await;
+    old_config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.config = old_config;
+    (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
+    cluster.wait_until_healthy().await;
 }

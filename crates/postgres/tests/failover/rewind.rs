@@ -142,3 +142,21 @@ async fn whole_cluster_recovers_from_a_crash_just_before_a_rewind() {
     (0..MEMBER_COUNT).for_each(|index| cluster.start_member(index));
     writer.assert_recovery(&cluster).await;
 }
+
+#[tokio::test]
+async fn primary_can_lose_its_disk_while_a_rewound_member_waits_for_its_wal() {
+    let (mut cluster, writer, rewound) = start_diverged_primary(0, UNRETAINED_SEGMENT_COUNT).await;
+    let is_waiting = async || {
+        let log = cluster.read_log(rewound);
+        log.split_once("rewinding the data")
+            .is_some_and(|(_, log)| log.contains("redo starts"))
+    };
+    POLLER
+        .wait_until("the rewound server to start", is_waiting)
+        .await;
+    // The standby then has all WAL that the rewind has copied.
+    writer.wait_for_writes().await;
+    let primary = cluster.wait_for_statuses("a primary", find_primary).await;
+    cluster.replace_disk(primary);
+    writer.assert_recovery(&cluster).await;
+}

@@ -10,7 +10,8 @@ use tokio::time::{Instant, timeout_at};
 use super::{BlockState, Session};
 use crate::command::StatementKind;
 use crate::error::{GuestError, find_error_code, find_error_field};
-use crate::transaction::{BackendPortal, Caller, Transaction};
+use crate::settings::{Scope, Settings};
+use crate::transaction::{BackendPortal, Caller, Transaction, create_notification_error};
 
 const EARLY_BLOCK_MESSAGE: &str = "SQL rule 2: a block was open when the invocation began, and cannot \
     join its transaction; end each block of a hook or a background thread";
@@ -30,9 +31,9 @@ impl Session {
         let _statement = worker.boundary.begin_statement(self.id);
         let mut transaction = self.acquire_session().await?;
         if kind == StatementKind::Notification && transaction.is_read_only() {
-            let message = "cannot execute NOTIFY outside an invocation or in a GET, HEAD or OPTIONS request, where SQL is read-only";
-            return Err(GuestError::new("25006", message));
+            return Err(create_notification_error());
         }
+        self.set_session_lock_flag(true);
         let result = (transaction.run_in_block(&self.create_caller(), kind, statements)).await;
         let response = self.check_cancellation().and(result)?;
         self.settings
@@ -48,18 +49,19 @@ impl Session {
         if self.lock_own_block().await?.is_some() {
             return self.run_in_block(StatementKind::Query, statements).await;
         }
-        self.run_isolated(statements).await
+        self.run_isolated(&self.settings.clone(), statements).await
     }
 
     async fn run_isolated(
         &mut self,
+        settings: &Settings,
         statements: Vec<SqlStatement>,
     ) -> Result<SqlResponse, GuestError> {
         let worker = self.worker.clone();
         let _statement = worker.boundary.begin_statement(self.id);
         let mut transaction = self.join_transaction().await?;
         let result = transaction
-            .describe_or_run_isolated(&self.settings, statements)
+            .describe_or_run_isolated(settings, statements)
             .await;
         self.transaction
             .take_if(|_| transaction.get_owner_id() != Some(self.id));
@@ -73,14 +75,18 @@ impl Session {
         transaction.create_savepoint(&self.create_caller()).await
     }
 
-    /// A server parses all of `script` before it runs any of it.
+    /// Has the server parse all of `script`.
     pub(crate) async fn check_syntax(&mut self, script: Bytes) -> Result<(), GuestError> {
         let describe = SqlStatement {
             text: script,
             ..SqlStatement::default()
         };
         // The server refuses a valid script too, for having several statements, but names no position.
-        match self.run_isolated(vec![describe]).await {
+        let mut settings = self.settings.clone();
+        if settings.get_value("exit_on_error").is_some() {
+            settings.push_setting(Scope::Block, "exit_on_error", "off", &self.worker.budget)?;
+        }
+        match self.run_isolated(&settings, vec![describe]).await {
             Err(error)
                 if find_error_code(&error.0) == Some("42601")
                     && find_error_field(&error.0, b'P').is_some() =>

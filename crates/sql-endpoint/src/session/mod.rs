@@ -1,5 +1,6 @@
 //! One connection's transaction block and settings, as its driver expects them from a server.
 
+mod builtin_calls;
 mod execution;
 mod setting_commands;
 
@@ -9,8 +10,8 @@ use bytes::{Bytes, BytesMut};
 use clonesafe_protocol::postgres::{create_command, write_message, write_report};
 use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 
+use self::builtin_calls::create_unlock_result;
 use self::setting_commands::SettingChange;
-use crate::binding::{Binding, TEXT_FORMAT};
 use crate::command::{Command, StatementKind};
 use crate::endpoint::WorkerState;
 use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
@@ -130,6 +131,7 @@ impl Session {
         }
         let response = match command {
             Command::Unsupported(message) => Err(GuestError::new(FEATURE_NOT_SUPPORTED, message)),
+            Command::Cancel(target) => return self.run_cancel_call(*target, &statement).await,
             Command::Other(_)
             | Command::BlockOnly(_)
             | Command::SetConfig(..)
@@ -144,7 +146,7 @@ impl Session {
             Command::BlockOnly(_) if self.state == BlockState::Implicit && !self.is_in_script => {
                 let message =
                     "LOCK TABLE and DECLARE CURSOR can only be used in transaction blocks";
-                Err(GuestError::new("25P01", message))
+                Err(GuestError::new("25P01", message).prepend_no_data())
             }
             Command::Other(kind) | Command::BlockOnly(kind) => {
                 self.may_have_run_code = true;
@@ -167,11 +169,20 @@ impl Session {
                     .await
             }
             // It begins no block. A lock that the last one has left ends with the invocation.
-            Command::UnlockAll => return Ok(create_unlock_result(&statement)),
+            Command::UnlockAll => {
+                self.set_session_lock_flag(false);
+                return Ok(create_unlock_result(&statement));
+            }
             _ => return self.run_session_command(command, statement).await,
         };
         let output = response?.outputs.into_iter().next();
         output.ok_or_else(GuestError::create_malformed)
+    }
+
+    fn set_session_lock_flag(&self, may_hold_lock: bool) {
+        self.worker.boundary.update_member(self.id, |member, _| {
+            member.may_hold_session_lock = may_hold_lock;
+        });
     }
 
     async fn declare_held_cursor(
@@ -217,10 +228,8 @@ impl Session {
         }
         write_message(&mut output, b'n', &[]);
         if statement.is_executed {
-            match self
-                .emulate_command(command, statement, &mut output)
-                .await?
-            {
+            let result = self.emulate_command(command, statement, &mut output).await;
+            match result.map_err(GuestError::prepend_no_data)? {
                 "" => write_message(&mut output, b'I', &[]),
                 tag => write_message(&mut output, b'C', &[tag.as_bytes(), b"\0"]),
             }
@@ -349,6 +358,7 @@ impl Session {
             Command::DiscardAll => {
                 self.settings = self.settings.get_startup_settings();
                 self.held_cursors.clear();
+                self.set_session_lock_flag(false);
                 "DISCARD ALL"
             }
             Command::CloseAll => {
@@ -459,22 +469,4 @@ impl Session {
         let message = || format!("savepoint \"{name}\" does not exist");
         Ok(1 + index.ok_or_else(|| GuestError::new("3B001", &message()))?)
     }
-}
-
-/// Returns a server's messages for `SELECT pg_advisory_unlock_all()`: one empty value of the type `void`.
-fn create_unlock_result(statement: &SqlStatement) -> Bytes {
-    // No table and column; the type's OID, size and modifier.
-    const VOID_COLUMN: [u8; 16] = [0, 0, 0, 0, 0, 0, 0, 0, 8, 230, 0, 4, 255, 255, 255, 255];
-    let binding = Binding::parse(&statement.binding);
-    let format = binding.and_then(|binding| binding.result_formats.first());
-    let column: [&[u8]; 3] = [
-        b"\0\x01pg_advisory_unlock_all\0",
-        &VOID_COLUMN,
-        format.unwrap_or(&TEXT_FORMAT),
-    ];
-    let mut output = BytesMut::new();
-    write_message(&mut output, b'T', &column);
-    write_message(&mut output, b'D', &[&[0, 1, 0, 0, 0, 0]]);
-    write_message(&mut output, b'C', &[b"SELECT 1\0"]);
-    output.freeze()
 }

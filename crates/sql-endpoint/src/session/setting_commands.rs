@@ -8,7 +8,7 @@ use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 use super::Session;
 use crate::binding::Binding;
 use crate::command::{StatementKind, UNTRACEABLE_SETTING_MESSAGE};
-use crate::error::GuestError;
+use crate::error::{FEATURE_NOT_SUPPORTED, GuestError};
 use crate::literals::{list_values, quote_text};
 use crate::set_config::{Argument, Call, MAX_CONSTANT_BYTES, parse_boolean};
 use crate::settings::{REPORTED_SETTINGS, Scope};
@@ -124,11 +124,14 @@ impl Session {
     ) -> Result<(), GuestError> {
         let outputs = &response.outputs[response.outputs.len().saturating_sub(changes.len())..];
         for (change, output) in changes.iter().zip(outputs) {
-            for value in list_values(output).filter_map(|digits| hex::decode(digits).ok()) {
-                let (value, budget) = (String::from_utf8_lossy(&value), &self.worker.budget);
-                self.settings
-                    .add_setting(change.scope, &change.name, &value, budget)?;
-            }
+            let Some(value) = list_values(output).find_map(|digits| hex::decode(digits).ok())
+            else {
+                let message = "the name of this setting is not recognized; write it without Unicode escapes, or use set_config";
+                return Err(GuestError::new(FEATURE_NOT_SUPPORTED, message));
+            };
+            let (value, budget) = (String::from_utf8_lossy(&value), &self.worker.budget);
+            self.settings
+                .add_setting(change.scope, &change.name, &value, budget)?;
         }
         Ok(())
     }

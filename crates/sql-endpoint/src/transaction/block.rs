@@ -93,7 +93,9 @@ impl Transaction {
         let savepoint_count = self.count_savepoints();
         setup.extend(has_own_savepoint.then(|| create_command(format_savepoint(savepoint_count))));
 
-        let result = self.send_statements(setup, statements).await?;
+        let result = self
+            .send_checked_statements(caller, setup, statements)
+            .await?;
         match &result {
             Ok(_) if has_own_savepoint => self.queue_release(savepoint_count),
             Ok(_) => {}
@@ -129,6 +131,9 @@ impl Transaction {
             self.is_code_checked |= checks_code;
             if !is_injected("skip_sql_block_check") {
                 self.queue_command(format!("SELECT clonesafe_api.finish_block({checks_code})"));
+            }
+            if last_owner_id != caller.id {
+                self.queue_command("SELECT clonesafe_api.discard_routine_plans()");
             }
         }
         (0..caller.depth).for_each(|index| self.queue_command(format_savepoint(index)));

@@ -7,6 +7,8 @@ mod block;
 pub(crate) mod descriptions;
 pub(crate) mod outcome;
 mod queue;
+mod read_only;
+pub(crate) mod session_code;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -22,10 +24,12 @@ use tokio::time::Instant;
 use self::block::Block;
 pub(crate) use self::block::Caller;
 use self::descriptions::UnverifiedDescription;
+pub(crate) use self::read_only::create_notification_error;
 use crate::endpoint::WorkerState;
 use crate::error::{GuestError, find_error_code, find_error_field};
 use crate::invocation_boundary::ConnectionId;
 use crate::remote::{Begin, RemoteTransaction};
+use crate::server_failures::ServerFailures;
 use crate::settings::Settings;
 
 /// Bounds a block outside an invocation.
@@ -40,6 +44,7 @@ type PortalNames = parking_lot::Mutex<Vec<Bytes>>;
 /// Dropping it rolls it back.
 pub(crate) struct Transaction {
     remote: RemoteTransaction,
+    server_failures: Arc<ServerFailures>,
     /// They precede the next request's statements. The transaction fails if one of them does.
     pending_commands: Vec<SqlStatement>,
     unverified_descriptions: Vec<UnverifiedDescription>,
@@ -94,6 +99,7 @@ impl Transaction {
             .then(|| create_command("SET TRANSACTION READ ONLY"));
         Self {
             remote: RemoteTransaction::new(worker, begin),
+            server_failures: worker.server_failures.clone(),
             pending_commands: Vec::from_iter(mode_command),
             unverified_descriptions: Vec::new(),
             closed_portal_names: Arc::default(),
@@ -153,6 +159,12 @@ impl Transaction {
 
     /// Ends the transaction, and returns the error for the guest.
     pub(crate) fn fail_invocation(&mut self, message: &str, is_function_fault: bool) -> GuestError {
+        match (&self.remote.begin.request_id, is_function_fault) {
+            // A function error is final, so it must not rest on reads from a deposed primary.
+            (Some(_), true) => self.remote.roll_back_and_confirm_reads(),
+            (None, false) => self.server_failures.record_standalone_failure(),
+            _ => {}
+        }
         self.remote.roll_back_in_background();
         self.queue_signal.send_replace(());
         describe_failure(self.failure.get_or_insert(SqlFailure {
@@ -226,8 +238,13 @@ impl Transaction {
         if output_count <= command_count {
             return Err(self.fail_by_command_error(&output));
         }
+        let mut error = GuestError(output);
+        if output_count != first_index + 1 {
+            // The guest has not sent the failed statement, and must not get its description or its rows.
+            error = error.remove_messages(b"tTnD");
+        }
         Ok(Err(StatementError {
-            error: GuestError(output),
+            error,
             is_in_setup: output_count <= first_index,
         }))
     }

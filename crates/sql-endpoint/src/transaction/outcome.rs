@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use clonesafe_faults::is_injected;
 use clonesafe_protocol::rpc::sql_request::End;
 use clonesafe_protocol::rpc::{CommitItem, CommitResult, RequestKey, SqlFailure, SqlRollback};
 use tokio::time::Instant;
@@ -26,6 +27,7 @@ pub struct UsedTransaction {
     worker: Arc<WorkerState>,
     transaction: SharedTransaction,
     pending: PendingStatements,
+    abort_cause: Option<&'static str>,
 }
 
 impl UsedTransaction {
@@ -33,11 +35,13 @@ impl UsedTransaction {
         worker: Arc<WorkerState>,
         transaction: SharedTransaction,
         pending: PendingStatements,
+        abort_cause: Option<&'static str>,
     ) -> Self {
         Self {
             worker,
             transaction,
             pending,
+            abort_cause,
         }
     }
 
@@ -53,6 +57,9 @@ impl UsedTransaction {
 
     async fn finish_transaction(self, end: End) -> TransactionOutcome {
         let mut transaction = self.transaction.lock().await;
+        if let Some(cause) = self.abort_cause {
+            transaction.abort_invocation(cause);
+        }
         for ((_, text), _) in self.worker.outdated_statements.lock().drain() {
             transaction.reject_outdated_worker(&self.worker, &text);
         }
@@ -62,6 +69,20 @@ impl UsedTransaction {
                 its Sync message; wait for the result of each statement";
             let has_time_left = Instant::now() < transaction.remote.begin.deadline;
             transaction.fail_invocation(message, has_time_left);
+        }
+        let is_connected = |id| self.worker.boundary.is_connected(id);
+        if transaction.has_committed_block
+            && transaction.last_owner_id.is_some_and(is_connected)
+            && transaction.has_session_code().await
+        {
+            self.worker.is_inconsistent.store(true, Ordering::Relaxed);
+        }
+        // Any earlier block with such a lock has failed the invocation.
+        if !is_injected("skip_sql_last_block_check")
+            && (transaction.last_owner_id)
+                .is_some_and(|id| self.worker.boundary.may_hold_session_lock(id))
+        {
+            transaction.queue_command("SELECT clonesafe_api.check_last_block()");
         }
         transaction.send_end(end).await
     }
@@ -75,12 +96,21 @@ impl Transaction {
         self.fail_invocation(message, false);
     }
 
+    /// Has another execution serve the request, even after a fault of the function.
+    fn abort_invocation(&mut self, message: &str) {
+        self.failure.take_if(|failure| failure.is_function_fault);
+        self.fail_invocation(message, false);
+    }
+
     async fn send_end(&mut self, end: End) -> TransactionOutcome {
         // The handler's result may depend on one, and `failure` records a difference.
         if !self.unverified_descriptions.is_empty() {
             let _ = self.send_pending_commands().await;
         }
         self.pending_commands.extend(self.create_constraint_check());
+        if !self.remote.wait_for_read_confirmation().await {
+            self.abort_invocation("the primary on which the transaction failed may be deposed");
+        }
         let mut failure = self.failure.clone();
         // A function error is final, so the ledger must confirm that the request is not committed.
         let end = match (&failure, end) {
@@ -93,6 +123,15 @@ impl Transaction {
             // retried, instead of answered with the handler's error.
             let (commands, retry_cause) = match end {
                 End::Commit(_) => (std::mem::take(&mut self.pending_commands), None),
+                // A read ends in a rollback, even if it succeeds.
+                End::Rollback(_)
+                    if self.is_read_only() && self.last_owner_id.is_some() && failure.is_none() =>
+                {
+                    (
+                        std::mem::take(&mut self.pending_commands),
+                        self.transient_error,
+                    )
+                }
                 End::Rollback(_) => (Vec::new(), self.transient_error),
             };
             let Some(response) = self.remote.send_request(commands, Some(end)).await else {
@@ -100,6 +139,10 @@ impl Transaction {
             };
             if let Some(result) = response.commit_result {
                 return TransactionOutcome::Decided(result);
+            }
+            if let Some(output) = response.outputs.last().filter(|_| response.has_error) {
+                self.fail_by_command_error(output);
+                failure.clone_from(&self.failure);
             }
             failure = response
                 .failure

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 
-/** Finds the threads and jobs that outlive a handler, whose SQL would join the next request. */
+/** Finds the threads and jobs that outlive a handler, whose SQL or entries could join the next request. */
 final class BackgroundWork {
     private static final long COMPLETION_TIMEOUT_NANOS = 1_000_000_000;
     private static final long COMPLETION_POLL_NANOS = 1_000_000;
@@ -70,6 +70,19 @@ final class BackgroundWork {
             }
             LockSupport.parkNanos(COMPLETION_POLL_NANOS);
         }
+    }
+
+    /** Like {@link #waitForNewWork}, but without waiting for that work. */
+    boolean hasNewWork() {
+        long deadline = System.nanoTime() + COMPLETION_TIMEOUT_NANOS;
+        for (Thread thread : listThreads()) {
+            wakeIfIdle(thread, deadline);
+        }
+        if (earlierWork.containsAll(listWork())) {
+            return false;
+        }
+        logNewWork();
+        return true;
     }
 
     /** A job's {@code toString} could quote the payload. */

@@ -3,18 +3,21 @@ package clonesafe;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The JSON properties of a class: its record components, or its public fields, getters and setters. */
+/** The JSON properties of a class: its record components, fields, getters and setters, as Jackson maps them. */
 final class BeanClass {
     private static final ClassValue<BeanClass> CACHE = new ClassValue<>() {
         @Override
@@ -26,26 +29,53 @@ final class BeanClass {
     /** Each value is a field or a method. Reflection's order varies, so only a record's order is kept. */
     private final Map<String, AccessibleObject> readers;
 
+    /** Each value is a field, a setter, or the getter of a collection or a map. */
     private final Map<String, AccessibleObject> writers = new TreeMap<>();
+
+    private final Class<?> beanType;
+    private final BeanMembers members;
     private final RecordComponent[] components;
+
+    /** Whether an instance has data. Without a property, its mapping would lose all of it. */
+    private final boolean hasState;
+
+    /** Null if the class has no unsupported annotation. */
+    private final String annotationError;
+
     private volatile Constructor<?> constructor;
 
     private BeanClass(Class<?> type) {
+        beanType = type;
+        members = new BeanMembers(type);
         components = type.getRecordComponents();
         readers = type.isRecord() ? new LinkedHashMap<>() : new TreeMap<>();
         if (type.isRecord()) {
             for (RecordComponent component : components) {
                 readers.put(component.getName(), component.getAccessor());
             }
-        } else {
-            addMethods(type);
-            addFields(type);
         }
-        for (Map<String, AccessibleObject> members : List.of(readers, writers)) {
-            for (AccessibleObject member : members.values()) {
-                member.trySetAccessible();
+        if (!type.isEnum()) {
+            members.getters.forEach((name, getters) -> readers.putIfAbsent(name, getters.get(0)));
+        }
+        if (!type.isRecord() && !type.isEnum()) {
+            addWritableProperties();
+        }
+        hasState = type.isSynthetic()
+                || members.fields.values().stream()
+                        .anyMatch(field -> !field.isSynthetic() && !Modifier.isTransient(field.getModifiers()));
+        Map<Member, String> propertyNames = new HashMap<>();
+        for (Map<String, AccessibleObject> accessors : List.of(readers, writers)) {
+            accessors.forEach((name, accessor) -> {
+                accessor.trySetAccessible();
+                propertyNames.put((Member) accessor, name);
+            });
+        }
+        members.fields.forEach((name, field) -> {
+            if (readers.containsKey(name)) {
+                propertyNames.put(field, name);
             }
-        }
+        });
+        annotationError = JacksonAnnotations.describeUnsupported(type, propertyNames);
     }
 
     /** Returns false for the JDK's classes, whose getters are not their data. */
@@ -57,7 +87,16 @@ final class BeanClass {
         if (!isBean(type)) {
             throw new IllegalArgumentException(type.getName() + " has no JSON form");
         }
+        checkAnnotations(type);
         return CACHE.get(type);
+    }
+
+    /** {@code type} is a bean class or an enum. */
+    static void checkAnnotations(Class<?> type) {
+        String error = CACHE.get(type).annotationError;
+        if (error != null) {
+            throw new IllegalArgumentException(error);
+        }
     }
 
     /** Inspects each bean class that a value of {@code type} can contain. No initializer runs. */
@@ -67,7 +106,7 @@ final class BeanClass {
         }
         if (type.elementType() != null) {
             inspectType(type.elementType(), visited);
-        } else if (isBean(type.rawClass()) && visited.add(type.rawClass())) {
+        } else if ((isBean(type.rawClass()) || type.rawClass().isEnum()) && visited.add(type.rawClass())) {
             for (AccessibleObject reader : CACHE.get(type.rawClass()).readers.values()) {
                 Type property = reader instanceof Field field
                         ? field.getGenericType()
@@ -90,55 +129,40 @@ final class BeanClass {
         return found;
     }
 
-    private void addMethods(Class<?> type) {
-        for (Method method : type.getMethods()) {
-            if (Modifier.isStatic(method.getModifiers()) || method.getDeclaringClass() == Object.class) {
-                continue;
+    /** A setter takes precedence over a field, which must be public or have a getter. */
+    private void addWritableProperties() {
+        members.setters.forEach((name, setters) -> writers.put(name, setters.get(0)));
+        members.fields.forEach((name, field) -> {
+            int modifiers = field.getModifiers();
+            if (readers.containsKey(name) || Modifier.isPublic(modifiers) && !Modifier.isTransient(modifiers)) {
+                readers.putIfAbsent(name, field);
+                writers.putIfAbsent(name, field);
             }
-            Class<?> result = method.getReturnType();
-            if (method.getParameterCount() == 1) {
-                addMethod(writers, "set", method);
-            } else if (method.getParameterCount() == 0 && result != void.class) {
-                addMethod(readers, "get", method);
-                if (result == boolean.class || result == Boolean.class) {
-                    addMethod(readers, "is", method);
-                }
+        });
+        members.getters.forEach((name, getters) -> {
+            Class<?> result = getters.get(0).getReturnType();
+            if (Collection.class.isAssignableFrom(result) || Map.class.isAssignableFrom(result)) {
+                writers.putIfAbsent(name, getters.get(0));
             }
-        }
+        });
     }
 
-    /** As in Lambda, all leading capitals become lowercase: {@code getURL} gives "url". */
-    private static void addMethod(Map<String, AccessibleObject> members, String prefix, Method method) {
-        if (method.getName().startsWith(prefix) && !method.getName().equals(prefix)) {
-            char[] name = method.getName().substring(prefix.length()).toCharArray();
-            for (int index = 0; index < name.length && Character.isUpperCase(name[index]); index++) {
-                name[index] = Character.toLowerCase(name[index]);
-            }
-            if (!method.isBridge() || !members.containsKey(new String(name))) {
-                members.put(new String(name), method);
-            }
-        }
-    }
-
-    /** A private field is written if it has a getter and no setter. */
-    private void addFields(Class<?> type) {
-        for (Field field : type.getDeclaredFields()) {
-            boolean isVisible = Modifier.isPublic(field.getModifiers()) || readers.containsKey(field.getName());
-            if (isVisible && (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0) {
-                readers.putIfAbsent(field.getName(), field);
-                writers.putIfAbsent(field.getName(), field);
-            }
-        }
-        if (type.getSuperclass() != null) {
-            addFields(type.getSuperclass());
+    private static void refuseConflict(String name, List<Method> candidates) {
+        if (candidates != null && candidates.size() > 1) {
+            throw new IllegalArgumentException("the property " + name + " is ambiguous; keep one of " + candidates);
         }
     }
 
     /** As in Lambda, a null property is omitted. */
     Map<String, Object> readProperties(Object bean) {
+        if (hasState && readers.isEmpty()) {
+            throw new IllegalArgumentException(
+                    beanType.getName() + " has no JSON form, because it has no getter and no public field");
+        }
         Map<String, Object> properties = new LinkedHashMap<>();
         for (Map.Entry<String, AccessibleObject> entry : readers.entrySet()) {
             AccessibleObject reader = entry.getValue();
+            refuseConflict(entry.getKey(), members.getters.get(entry.getKey()));
             try {
                 Object value = reader instanceof Field field ? field.get(bean) : ((Method) reader).invoke(bean);
                 if (value != null) {
@@ -152,7 +176,11 @@ final class BeanClass {
     }
 
     /** As in Lambda, a member without a property is ignored. */
-    Object createInstance(Map<?, ?> members, JsonType type) throws ReflectiveOperationException {
+    Object createInstance(Map<?, ?> values, JsonType type) throws ReflectiveOperationException {
+        if (hasState && components == null && writers.isEmpty() && !values.isEmpty()) {
+            throw new IllegalArgumentException(
+                    beanType.getName() + " cannot be mapped from JSON, because it has no setter and no public field");
+        }
         if (constructor == null) {
             constructor = findConstructor(type.rawClass());
         }
@@ -160,20 +188,41 @@ final class BeanClass {
         for (int index = 0; index < arguments.length; index++) {
             String name = components[index].getName();
             JsonType componentType = type.resolveType(components[index].getGenericType());
-            arguments[index] = JsonBinder.bindValue(members.get(name), componentType, name);
+            arguments[index] = JsonBinder.bindValue(values.get(name), componentType, name);
         }
         Object bean = constructor.newInstance(arguments);
-        for (Map.Entry<?, ?> member : members.entrySet()) {
+        for (Map.Entry<?, ?> member : values.entrySet()) {
             String name = (String) member.getKey();
             AccessibleObject writer = writers.get(name);
             if (writer instanceof Field field) {
                 JsonType fieldType = type.resolveType(field.getGenericType());
                 field.set(bean, JsonBinder.bindValue(member.getValue(), fieldType, name));
+            } else if (writer instanceof Method getter && getter.getParameterCount() == 0) {
+                JsonType containerType = type.resolveType(getter.getGenericReturnType());
+                addElements(getter.invoke(bean), JsonBinder.bindValue(member.getValue(), containerType, name), name);
             } else if (writer instanceof Method setter) {
+                refuseConflict(name, members.setters.get(name));
                 JsonType parameterType = type.resolveType(setter.getGenericParameterTypes()[0]);
                 setter.invoke(bean, JsonBinder.bindValue(member.getValue(), parameterType, name));
             }
         }
         return bean;
+    }
+
+    @SuppressWarnings("unchecked")
+    private void addElements(Object container, Object elements, String name) {
+        if (elements == null) {
+            return;
+        }
+        try {
+            if (elements instanceof Map<?, ?> entries) {
+                ((Map<Object, Object>) container).putAll(entries);
+            } else {
+                ((Collection<Object>) container).addAll((Collection<?>) elements);
+            }
+        } catch (NullPointerException | UnsupportedOperationException error) {
+            throw new IllegalArgumentException(
+                    beanType.getName() + " has no setter for " + name + ", and its getter's result cannot be modified");
+        }
     }
 }

@@ -8,6 +8,7 @@ final class Bootstrap {
     private static final String TRACE_PROPERTY = "com.amazonaws.xray.traceHeader";
     private static final String RUNTIME_PATH = "/2018-06-01/runtime/";
     private static final String POOL_DEFAULTS_PATH = "/var/runtime/hikari.properties";
+    private static final boolean HAS_SQL = System.getenv("_CLONESAFE_SQL") != null;
 
     private Bootstrap() {}
 
@@ -16,21 +17,20 @@ final class Bootstrap {
         String errorResource = "init/error";
         String errorType = "Runtime.InitError";
         Handler handler;
-        BackgroundWork backgroundWork = null;
+        BackgroundWork backgroundWork;
         try {
             GenerationPage.mapPage(Path.of("/dev/sysgenid"));
+            Hooks.declareRuntime();
             JvmTuning tuning = new JvmTuning();
-            if (System.getenv("_CLONESAFE_SQL") != null) {
+            if (HAS_SQL) {
                 Powertools.forbidIdempotency();
                 System.getProperties().putIfAbsent("hikaricp.configurationFile", POOL_DEFAULTS_PATH);
-                backgroundWork = new BackgroundWork();
             }
+            backgroundWork = new BackgroundWork();
             handler = new Handler(arguments[0], true);
             errorType = "Runtime.BeforeSnapshotError";
             Hooks.runBeforeCheckpoint();
-            if (backgroundWork != null) {
-                backgroundWork.warmUp();
-            }
+            backgroundWork.warmUp();
             HostResponse response = waitForRestore(tuning, handler);
             errorResource = "restore/error";
             errorType = "Runtime.AfterRestoreError";
@@ -51,6 +51,7 @@ final class Bootstrap {
     /** Blocks until the checkpoint. Returns in each worker, once its generators are reseeded. */
     private static HostResponse waitForRestore(JvmTuning tuning, Handler handler) throws Exception {
         Reseeder reseeder = new Reseeder();
+        ProcessIdentity identity = new ProcessIdentity();
         SuspendedThreads threads = new SuspendedThreads();
         // A scan also finds unreachable generators.
         System.gc();
@@ -71,8 +72,10 @@ final class Bootstrap {
                 threads.suspendOthers();
             } while (Hooks.hasPendingBeforeCheckpoint());
             reseeder.scanHeap();
+            identity.prepareCheckpoint(threads.listThreads());
             HostResponse response = connection.sendRequest(RUNTIME_PATH + "restore/next", "", null).checkStatus();
             reseeder.reseedGenerators();
+            identity.updateWorker();
             Hooks.beginRestore();
             connection.markCurrent();
             Host.releaseConnection(connection);
@@ -91,12 +94,16 @@ final class Bootstrap {
         }
     }
 
-    /** {@code backgroundWork} is null for a function without {@code [sql]}. */
+    /** Without {@code [sql]}, the earlier work is that of the initialization. */
     private static void serveInvocations(Handler handler, BackgroundWork backgroundWork) {
         String headers = "";
         while (true) {
             HostResponse invocation = Host.sendRequest(RUNTIME_PATH + "invocation/next", headers, null);
-            if (backgroundWork == null) {
+            if (!HAS_SQL) {
+                if (invocation.findHeader("clonesafe-previous-failure") != null && backgroundWork.hasNewWork()) {
+                    // That work could stage with this request's context. The gateway uses another worker.
+                    return;
+                }
                 serveInvocation(handler, invocation);
             } else {
                 backgroundWork.recordEarlierWork();

@@ -19,6 +19,7 @@ final class GenerationPage {
     private static final int GENERATION_OFFSET = 8;
     private static final int WORKER_ID_LENGTH_OFFSET = 48;
     private static final int WORKER_ID_OFFSET = 64;
+    private static final int PID_OFFSET = 256;
 
     /** Volatile, so that the compiler reuses no earlier read of the contents. */
     private static volatile ByteBuffer page;
@@ -56,6 +57,11 @@ final class GenerationPage {
             throw new IllegalStateException("this process has no generation: it needs runtime = \"java\"");
         }
         return readGeneration();
+    }
+
+    /** Returns 0 during initialization. */
+    static int readProcessId() {
+        return page.getInt(PID_OFFSET);
     }
 
     static void readKey(byte[] destination) {

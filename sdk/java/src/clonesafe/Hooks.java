@@ -18,7 +18,22 @@ final class Hooks {
 
     private static volatile Phase phase = Phase.INITIALIZING;
 
+    private static volatile boolean hasRuntime;
+
     private Hooks() {}
+
+    static void declareRuntime() {
+        hasRuntime = true;
+    }
+
+    /** Outside a sandbox, as in a unit test, no hook is due. */
+    private static void checkRuntime() {
+        if (!hasRuntime && System.getenv("AWS_LAMBDA_RUNTIME_API") != null) {
+            throw new IllegalStateException("the hook would never run, because this copy of the SDK is not the "
+                    + "runtime's; replace `command` in function.toml with `runtime = \"java\"` and `handler`, and "
+                    + "load the SDK from the system class loader");
+        }
+    }
 
     /** Only a test initializes again. */
     static void beginInitialization() {
@@ -26,12 +41,14 @@ final class Hooks {
     }
 
     static void addBeforeCheckpoint(Hook hook) {
+        checkRuntime();
         if (phase == Phase.INITIALIZING) {
             BEFORE_CHECKPOINT.push(hook);
         }
     }
 
     static void addAfterRestore(String name, Hook hook) {
+        checkRuntime();
         byte[] body = name.getBytes(StandardCharsets.UTF_8);
         AFTER_RESTORE.add(new NamedHook(hook, HostConnection.encodeRequest("/clonesafe/v1/hook", "", body)));
         if (phase == Phase.SERVING) {

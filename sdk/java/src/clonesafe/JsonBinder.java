@@ -63,6 +63,8 @@ final class JsonBinder {
             return bindObject(members, type, name);
         } else if (value instanceof List<?> elements) {
             return bindArray(elements, type, name);
+        } else if (target.isEnum()) {
+            BeanClass.checkAnnotations(target);
         }
         try {
             return bindScalar(value, target);
@@ -125,14 +127,16 @@ final class JsonBinder {
 
     /** As in Lambda, a string may hold a number or a boolean, and the reverse. */
     private static Object bindScalar(Object value, Class<?> target) {
-        if (target.isInstance(value)) {
-            return value instanceof BigDecimal number && target != BigDecimal.class ? narrowNumber(number) : value;
+        if (target.isInstance(value) && target != BigDecimal.class) {
+            return value instanceof JsonNumber number ? number.narrowValue() : value;
         }
-        String text = value.toString();
+        String text = value instanceof JsonNumber number ? number.text : value.toString();
         if (isTextType(target)) {
             return TEXT_TYPES.get(target).apply(text);
         } else if (target == byte[].class) {
             return Base64.getDecoder().decode((String) value);
+        } else if (target == char[].class) {
+            return text.toCharArray();
         } else if (target == boolean.class || target == Boolean.class) {
             return Objects.requireNonNull(Map.of("true", true, "false", false).get(text));
         } else if (target.isEnum()) {
@@ -162,18 +166,6 @@ final class JsonBinder {
             case "java.util.Date" -> new Date(number.longValueExact());
             default -> throw new IllegalArgumentException();
         };
-    }
-
-    /** Returns the type that Lambda gives an untyped number. */
-    private static Object narrowNumber(BigDecimal number) {
-        if (number.scale() != 0) {
-            return number.doubleValue();
-        }
-        BigInteger integer = number.toBigInteger();
-        if (integer.bitLength() < Integer.SIZE) {
-            return integer.intValue();
-        }
-        return integer.bitLength() < Long.SIZE ? Long.valueOf(integer.longValue()) : integer;
     }
 
     private static Object parseCharacter(String text) {

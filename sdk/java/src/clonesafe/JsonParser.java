@@ -1,6 +1,8 @@
 package clonesafe;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -27,7 +29,7 @@ final class JsonParser {
 
     /** An empty {@code document} is an empty object. */
     static Object parseDocument(byte[] document) {
-        JsonParser parser = new JsonParser(document.length == 0 ? "{}" : new String(document, StandardCharsets.UTF_8));
+        JsonParser parser = new JsonParser(document.length == 0 ? "{}" : decodeText(document));
         parser.acceptCharacter('\ufeff');
         Object value = parser.parseValue(0);
         parser.skipWhitespace();
@@ -35,6 +37,15 @@ final class JsonParser {
             throw parser.createError("the end of the document");
         }
         return value;
+    }
+
+    /** The constructor of {@code String} would replace invalid bytes with U+FFFD. */
+    private static String decodeText(byte[] document) {
+        try {
+            return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(document)).toString();
+        } catch (CharacterCodingException error) {
+            throw new IllegalArgumentException("invalid JSON: the document is not UTF-8");
+        }
     }
 
     private Object parseValue(int depth) {
@@ -133,7 +144,7 @@ final class JsonParser {
             throw createError("a number of at most " + MAX_NUMBER_LENGTH + " characters");
         }
         try {
-            return new BigDecimal(text.substring(start, index));
+            return new JsonNumber(text.substring(start, index));
         } catch (NumberFormatException error) {
             throw createError("a 32-bit exponent");
         }

@@ -44,7 +44,10 @@ final class JsonWriter {
 
     private static Object simplifyValue(Object value) {
         if (value instanceof Enum<?> constant) {
+            BeanClass.checkAnnotations(constant.getDeclaringClass());
             return constant.name();
+        } else if (value instanceof char[] characters) {
+            return new String(characters);
         } else if (value instanceof Optional<?> optional) {
             return optional.orElse(null);
         } else if (value instanceof Date date) {
@@ -76,12 +79,20 @@ final class JsonWriter {
         output.append('{');
         for (Map.Entry<?, ?> member : members.entrySet()) {
             output.append(separator);
-            writeString(String.valueOf(member.getKey()));
+            writeString(formatKey(member.getKey()));
             output.append(':');
             writeValue(member.getValue(), depth + 1);
             separator = ",";
         }
         output.append('}');
+    }
+
+    private static String formatKey(Object key) {
+        if (key == null || key instanceof Date || key.getClass().isArray()) {
+            String type = key == null ? "null" : key.getClass().getSimpleName();
+            throw new IllegalArgumentException("a map key of type " + type + " has no JSON form; use a String");
+        }
+        return (key instanceof Enum<?> ? simplifyValue(key) : key).toString();
     }
 
     private void writeArray(Collection<?> elements, int depth) {

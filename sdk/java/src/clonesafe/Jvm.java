@@ -1,6 +1,6 @@
 package clonesafe;
 
-import java.lang.reflect.Field;
+import java.lang.reflect.AccessibleObject;
 import java.nio.ByteBuffer;
 
 /** Operations on HotSpot that have no Java API. {@code native/lib.rs} implements them. */
@@ -20,8 +20,8 @@ final class Jvm {
     /** Returns false if {@code thread} has terminated. */
     static native boolean setSuspended(long suspender, Thread thread, boolean isSuspended);
 
-    /** Like {@code setAccessible}, but without opening the field's package to the function. */
-    static native void makeAccessible(Field field);
+    /** Like {@code setAccessible}, but without opening the member's package to the function. */
+    static native void makeAccessible(AccessibleObject member);
 
     static native long getProcessCpuMicros();
 

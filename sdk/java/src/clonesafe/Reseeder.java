@@ -5,6 +5,7 @@ import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,14 @@ final class Reseeder {
      * instances, is overwritten without being listed.
      */
     private static final Map<String, String> STATE_FIELDS = new HashMap<>();
+
+    /** The low half of a time-based UUID: its variant, clock sequence and node. */
+    private static final String UUID_NODE_FIELD = "_uuidL2";
+
+    private static final long UUID_VARIANT_AND_MULTICAST_BITS = 0x8000_0100_0000_0000L;
+
+    private static final Set<Class<?>> STATE_TYPES =
+            Set.of(Long.class, Integer.class, Boolean.class, AtomicLong.class, byte[].class, long[].class);
 
     private static final Set<Object> EXEMPT_OBJECTS = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -57,6 +66,10 @@ final class Reseeder {
             STATE_FIELDS.put(prefix + "Xoshiro256PlusPlus", "x0 x1 x2 x3");
         }
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.DigestRandomGenerator", "seed state");
+        STATE_FIELDS.put("org.bouncycastle.crypto.prng.ReversedWindowGenerator", "window");
+        STATE_FIELDS.put("org.bouncycastle.crypto.prng.X931RNG", "V");
+        STATE_FIELDS.put("com.fasterxml.uuid.impl.TimeBasedGenerator", UUID_NODE_FIELD);
+        STATE_FIELDS.put("com.fasterxml.uuid.impl.TimeBasedReorderedGenerator", UUID_NODE_FIELD);
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.drbg.CTRSP800DRBG", "_V _Key");
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.drbg.HashSP800DRBG", "_V _C");
         STATE_FIELDS.put("org.bouncycastle.crypto.prng.drbg.HMacSP800DRBG", "_V _K");
@@ -65,6 +78,19 @@ final class Reseeder {
     /** {@code owner} is null for a static field. */
     private record Target(Object owner, Field field) {}
 
+    /** Has a field of each type that holds state. */
+    private static final class Sample {
+        private long longState;
+        private int intState;
+        private boolean flag;
+        private final AtomicLong atomicState = new AtomicLong();
+        private final byte[] bytes = new byte[32];
+        private final long[] words = new long[4];
+    }
+
+    private final Target[] sampleTargets = Arrays.stream(Sample.class.getDeclaredFields())
+            .map(field -> new Target(new Sample(), field))
+            .toArray(Target[]::new);
     private final Map<Class<?>, List<Field>> instanceFields = new HashMap<>();
     private final List<Target> staticTargets = new ArrayList<>();
     private Target[] targets = {};
@@ -132,7 +158,25 @@ final class Reseeder {
         targets = found.toArray(new Target[0]);
     }
 
+    /**
+     * Runs the code of {@link #reseedGenerators} without changing a generator, because a thread of the
+     * initialization may be using one. Fails if a generator cannot be reseeded.
+     */
+    void warmUp() throws IllegalAccessException {
+        for (Target target : targets) {
+            Object state = target.field.get(target.owner);
+            if (state != null && !STATE_TYPES.contains(state.getClass())) {
+                throw new IllegalStateException("cannot reseed " + target.field);
+            }
+        }
+        overwriteTargets(sampleTargets);
+    }
+
     void reseedGenerators() throws IllegalAccessException {
+        overwriteTargets(targets);
+    }
+
+    private static void overwriteTargets(Target[] targets) throws IllegalAccessException {
         ByteBuffer seeds = ByteBuffer.wrap(Clonesafe.generateBytes(Long.BYTES * targets.length));
         for (Target target : targets) {
             overwriteField(target.owner, target.field, seeds.getLong());
@@ -143,7 +187,8 @@ final class Reseeder {
     private static void overwriteField(Object owner, Field field, long seed) throws IllegalAccessException {
         Class<?> type = field.getType();
         if (type == long.class) {
-            field.setLong(owner, seed);
+            boolean isUuidNode = field.getName().equals(UUID_NODE_FIELD);
+            field.setLong(owner, isUuidNode ? seed >>> 2 | UUID_VARIANT_AND_MULTICAST_BITS : seed);
         } else if (type == int.class) {
             field.setInt(owner, (int) seed);
         } else if (type == boolean.class) {

@@ -43,6 +43,10 @@ final class SuspendedThreads {
         }
     }
 
+    List<Thread> listThreads() {
+        return threads;
+    }
+
     void resumeAll() {
         for (int index = 0; index < threads.size(); index++) {
             Jvm.setSuspended(suspender, threads.get(index), false);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 
 /** Runs a function in the test's own process, without a cluster, and remembers the request IDs that it commits. */
@@ -45,6 +46,7 @@ public final class TestWorker {
     private final Map<String, String> secrets;
     private final Handler handler;
     private long generation;
+    private Set<Integer> commitStatuses = Set.of(402);
 
     /** Constructs the handler, which is named as in the manifest, and runs the hooks that have not run yet. */
     public TestWorker(String handlerName, Map<String, String> secrets) throws Exception {
@@ -63,6 +65,11 @@ public final class TestWorker {
             Hooks.beginRestore();
             Hooks.runAfterRestore(false);
         }
+    }
+
+    /** Sets {@code commit_statuses} of the manifest's {@code [http]}. The default is 402. */
+    public void setCommitStatuses(Set<Integer> statuses) {
+        commitStatuses = Set.copyOf(statuses);
     }
 
     /** Makes one attempt with the JSON text {@code payload}. */
@@ -108,10 +115,13 @@ public final class TestWorker {
         try {
             byte[] body = handler.invokeMethod(payload, new Context(new HostResponse(200, headers, payload)));
             Object response = parseBoundedJson("response", body);
-            if (isServerError(event, response)) {
-                return discardWrites(response, new IllegalStateException("an HTTP status of 5xx does not commit"));
+            Integer status = TestOutput.findErrorStatus(event, response, commitStatuses);
+            if (status != null) {
+                return discardWrites(response, new IllegalStateException("HTTP status " + status + " does not commit"));
             }
-            return attempt.isProbe ? discardWrites(response, null) : host.createResult(response);
+            Result result = host.createResult(response);
+            TestOutput.checkEntryText(result.entries);
+            return attempt.isProbe ? discardWrites(response, null) : result;
         } catch (InvocationTargetException error) {
             return discardWrites(null, error.getCause());
         } catch (ReflectiveOperationException | RuntimeException error) {
@@ -126,13 +136,6 @@ public final class TestWorker {
         GenerationPage.createTestPage(generation);
         Host.setTestHost(host);
         return host;
-    }
-
-    private static boolean isServerError(Object event, Object response) {
-        return event instanceof Map<?, ?> request
-                && (request.containsKey("httpMethod") || request.containsKey("rawPath"))
-                && response instanceof Map<?, ?> members
-                && String.valueOf(members.get("statusCode")).matches("5\\d\\d");
     }
 
     private static Result discardWrites(Object response, Throwable error) {

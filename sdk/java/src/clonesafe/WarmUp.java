@@ -18,7 +18,7 @@ final class WarmUp {
 
     private WarmUp() {}
 
-    /** Runs none of the function's code. */
+    /** Runs none of the function's code, and changes none of its state. */
     static void exerciseRuntime(Handler functionHandler, Reseeder reseeder) throws Exception {
         Handler handler = new Handler(WarmUp.class.getName(), false);
         Map<String, String> headers = new HashMap<>(Map.of("lambda-runtime-deadline-ms", "0"));
@@ -29,7 +29,7 @@ final class WarmUp {
             Context context = new Context(invocation);
             functionHandler.adaptContext(context);
             HostConnection.encodeRequest("/", "", handler.invokeMethod(invocation.body(), context));
-            reseeder.reseedGenerators();
+            reseeder.warmUp();
         }
     }
 

@@ -128,9 +128,12 @@ public final class SdkTest {
         assertEquals(
                 "[\"Integer\",\"Long\",\"BigInteger\",\"Double\"]",
                 invokeHandler("::listTypes", "[-2147483648, 2147483648, 9223372036854775808, 1e2]"));
+        String amounts = "[98765432109876.57,1.000000000000000001]";
+        assertEquals(amounts, invokeHandler("::echoValue", amounts));
     }
 
     private static void testInvalidInput() {
+        assertFailure("not UTF-8", () -> JsonParser.parseDocument(new byte[] {'"', (byte) 0xfc, '"'}));
         for (String text : List.of("{", "[1,]", "01", "1.", "-", "\"\\x\"", "\"\\u+123\"", "\"\n\"", "{1:2}", "1 1")) {
             assertFailure("invalid JSON", () -> invokeHandler("::echoValue", text));
         }

@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Uses {@link TestWorker} as a function's own tests do. Run it with {@code make test-sdks}. */
 public final class TestWorkerTest {
     private static final List<Object> EVENTS = new ArrayList<>();
 
-    public record Input(int entryCount, String secretName, int status) {}
+    public record Input(int entryCount, String secretName, int status, String entry) {}
 
     public static class Payments {
         public Payments() {
@@ -23,6 +24,9 @@ public final class TestWorkerTest {
             EVENTS.add(context.isProbe());
             new Ledger().stageEntries(context, Collections.nCopies(input.entryCount, "entry"));
             new Outbox().stageCall(context, "void", 1);
+            if (input.entry != null) {
+                new Ledger().stageEntries(context, List.of(input.entry));
+            }
             if (input.secretName != null) {
                 Clonesafe.getSecret(input.secretName);
             }
@@ -49,7 +53,13 @@ public final class TestWorkerTest {
         Attempt attempt = new Attempt("failing");
         assertFailure(worker.invokeHandler("{\"entryCount\": 1001}", attempt), "1000 entries");
         assertFailure(worker.invokeHandler("{\"secretName\": \"OTHER\"}", attempt), "lack OTHER");
-        assertFailure(worker.invokeHandler("{\"rawPath\": \"/\", \"status\": 500}", attempt), "5xx");
+        assertFailure(worker.invokeHandler("{\"rawPath\": \"/\", \"status\": 500}", attempt), "status 500");
+        assertFailure(worker.invokeHandler("{\"entry\": \"\\u0000\"}", attempt), "U+0000");
+        assertFailure(worker.invokeHandler("{\"entry\": \"\\ud83d\"}", attempt), "unpaired surrogate");
+        String missing = "{\"requestContext\": {\"elb\": {}}, \"status\": 404}";
+        assertFailure(worker.invokeHandler(missing, attempt), "status 404");
+        worker.setCommitStatuses(Set.of(404));
+        assertTrue(worker.invokeHandler(missing, attempt).isCommitted(), missing);
     }
 
     private static void assertFailure(Result result, String expected) {

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-import queue
-import sys
 import threading
 from collections.abc import Iterable
 from typing import Any
+
+from ._late_work import find_awaited_queue
 
 
 def list_idle_consumers(work: Iterable[object]) -> dict[object, Any]:
@@ -32,11 +32,8 @@ def _is_alive(item: Any) -> bool:
 
 def _find_awaited_queue(item: object) -> Any:
     if isinstance(item, threading.Thread):
-        frame = sys._current_frames().get(item.ident or 0)
-        caller = frame and frame.f_code is threading.Condition.wait.__code__ and frame.f_back
-        if caller and caller.f_code is queue.Queue.get.__code__:
-            return caller.f_locals["self"]
-    elif isinstance(item, asyncio.Task):
+        return find_awaited_queue(item.ident or 0)
+    if isinstance(item, asyncio.Task):
         coroutine: Any = item.get_coro()
         # On another thread, it may have removed a job without having left `get`.
         if getattr(coroutine, "cr_running", False):

@@ -26,6 +26,9 @@ def select_generators(objects: list[object]) -> list[object]:
 def reseed_generators(generators: list[object], generate_integer: Callable[[int], int]) -> None:
     """`generate_integer` returns the given number of random bits."""
     _reseed_uuid(generate_integer(48))
+    # Its cache has the hostname of the initialization, which is no worker's ID.
+    if hasattr(platform := sys.modules.get("platform"), "_uname_cache"):
+        vars(platform)["_uname_cache"] = None
     # This seeds `Dropout`, and the random operators of sessions that a worker creates.
     if set_seed := getattr(sys.modules.get("onnxruntime"), "set_seed", None):
         set_seed(generate_integer(56))

@@ -1,11 +1,54 @@
-"""The JSON encoding of responses and ledger entries."""
+"""The JSON decoding of payloads, and the encoding of responses and ledger entries."""
 
 import json
+import math
+import re
 import sys
+from typing import Any
 
 
 class _DecimalFoundError(Exception):
     """The standard encoder could write a `Decimal` only by rounding it to a float."""
+
+
+class _RoundedFloat(float):
+    """A number of the payload with more digits than a float has. Its text keeps all of them."""
+
+    # A library can construct another instance from a plain float.
+    text = ""
+
+    def __repr__(self) -> str:
+        return self.text or float.__repr__(self)
+
+
+# A number with 15 digits or fewer survives as a float.
+_LONG_NUMBER = re.compile(rb"[0-9][0-9.]{16}")
+_MAX_CURRENCY_SCALE = 4
+_has_rounded_floats = False
+
+
+def parse_payload(payload: bytes) -> Any:
+    return json.loads(payload, parse_float=_parse_float if _LONG_NUMBER.search(payload) else None)
+
+
+def _parse_float(text: str) -> float:
+    global _has_rounded_floats
+    value = float(text)
+    digits = _get_digits(text)
+    if not math.isfinite(value) or digits == _get_digits(repr(value)):
+        return value
+    # Some encoders write every float with more digits, as in 19.989999999999998.
+    has_long_fraction = len(text.partition(".")[2]) > _MAX_CURRENCY_SCALE
+    if has_long_fraction and digits == _get_digits(f"{value:.{len(digits) - 1}e}"):
+        return value
+    _has_rounded_floats = True
+    rounded = _RoundedFloat(value)
+    rounded.text = text
+    return rounded
+
+
+def _get_digits(text: str) -> str:
+    return text.lower().partition("e")[0].replace(".", "").strip("-0")
 
 
 def _refuse_value(value: object) -> object:
@@ -53,6 +96,9 @@ def encode_json(value: object) -> bytes:
     """Encode `value`. A `Decimal` becomes a number with all of its digits."""
     try:
         text = _ENCODER.encode(value)
+        # The standard encoder takes a subclass of `float` for a float.
+        if _has_rounded_floats:
+            text = _encode_with_decimals(value)
     except _DecimalFoundError:
         text = _encode_with_decimals(value)
     return text.encode("ascii")
@@ -68,7 +114,9 @@ def _encode_with_decimals(value: object) -> str:
         return "{" + ",".join(members) + "}"
     if isinstance(value, (list, tuple)):
         return "[" + ",".join(map(_encode_with_decimals, value)) + "]"
-    decimal_type = sys.modules["decimal"].Decimal
+    if isinstance(value, _RoundedFloat) and value.text:
+        return value.text
+    decimal_type: Any = getattr(sys.modules.get("decimal"), "Decimal", ())
     if not isinstance(value, decimal_type):
         return _ENCODER.encode(value)
     # A subclass can format its value for display.

@@ -1,5 +1,7 @@
 """Calls and cancellations that take effect after the request's commit."""
 
+from __future__ import annotations
+
 from ._context import Context
 from ._identifiers import generate_id
 from ._json import encode_json

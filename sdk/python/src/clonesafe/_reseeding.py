@@ -6,6 +6,7 @@ object, which copies its page, so a worker scans only the objects that other thr
 
 from __future__ import annotations
 
+import _random
 import ctypes
 import gc
 import operator
@@ -58,12 +59,12 @@ def exempt_from_reseeding(generator: _T) -> _T:
 
 
 def prepare_reseeding() -> None:
-    """Find the generators. One that cannot be reseeded fails here, and so fails the deploy."""
+    """Find the generators. None is changed, because a thread of the initialization may use it."""
     _wait_for_idle_threads()
     gc.unfreeze()
     gc.collect()
     freeze_heap()
-    _reseed_generators(_frozen_generators)
+    _warm_up_reseeding()
 
 
 def freeze_heap() -> None:
@@ -92,6 +93,23 @@ def _wait_for_idle_threads() -> None:
         time.sleep(_IDLE_POLL_SECONDS)
         if time.process_time() - start_cpu_time < _IDLE_POLL_SECONDS / 4:
             return
+
+
+def _warm_up_reseeding() -> None:
+    """Reseed a new generator of each type in use, so that no worker runs that code first."""
+    used_types = {_random.Random, *map(type, _frozen_generators)}
+    for base_type, reseed_function in get_reseed_functions().items():
+        # Only NumPy has an abstract base class. The function's own subclasses are not constructed.
+        for sample_type in used_types & {base_type, *_list_numpy_subclasses(base_type)}:
+            sample = getattr(sample_type, "from_seed", sample_type)(0)
+            reseed_function(sample, generate_integer(256))
+    for name in ("srand", "initstate", "seed48"):
+        getattr(_libc, name)
+
+
+def _list_numpy_subclasses(base_type: type) -> list[type]:
+    subclasses: list[type] = base_type.__subclasses__()
+    return [item for item in subclasses if item.__module__.startswith("numpy.")]
 
 
 def _reseed_generators(generators: list[object]) -> None:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -10,7 +9,7 @@ from typing import Any
 
 from ._connection import Response
 from ._errors import HostRefusedError
-from ._json import encode_json
+from ._json import encode_json, parse_payload
 
 MAX_PAYLOAD_BYTES = 6 * 1024 * 1024
 _MAX_STAGED_COUNTS = {"entries": 1000, "messages": 100}
@@ -20,6 +19,15 @@ _MAX_DELAY_SECONDS = 90 * 86400
 
 def is_valid_request_id(request_id: object) -> bool:
     return isinstance(request_id, str) and bool(re.fullmatch("[!-~]{1,255}", request_id))
+
+
+def check_entry_text(value: object) -> None:
+    """Refuse text that PostgreSQL's `jsonb` cannot store."""
+    if isinstance(value, str) and re.search("[\0\ud800-\udfff]", value):
+        raise ValueError("an entry cannot have U+0000 or an unpaired surrogate")
+    if isinstance(value, (dict, list, tuple)):
+        for item in value.items() if isinstance(value, dict) else value:
+            check_entry_text(item)
 
 
 @dataclass
@@ -51,7 +59,7 @@ class TestHost:
                 raise HostRefusedError(404, f"the Worker's secrets lack {arguments[0]}")
             document = {"value": self.secrets[arguments[0]], "version": 1}
         elif resource == "invocation":
-            self._stage_document(arguments[0], arguments[1], json.loads(body or b""))
+            self._stage_document(arguments[0], arguments[1], parse_payload(body or b""))
         return Response(200, {}, encode_json(document))
 
     def _stage_document(self, execution_id: str, resource: str, document: Any) -> None:

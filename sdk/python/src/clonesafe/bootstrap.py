@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import importlib
 import io
-import json
 import os
 import sys
 import threading
@@ -28,7 +27,8 @@ from ._credential import accept_credential
 from ._errors import HostRefusedError
 from ._generation_page import map_page, read_epoch
 from ._import_hook import call_after_import
-from ._json import encode_json, encode_response
+from ._json import encode_json, encode_response, parse_payload
+from ._late_work import has_late_work
 from ._powertools import forbid_idempotency
 
 Handler = Callable[[Any, Context], object]
@@ -119,7 +119,12 @@ def _configure_logging() -> None:
 def _serve_invocations(handler: Handler) -> NoReturn:
     _client.requests_next = True
     while True:
-        handle_event_request(_client, handler, _client.wait_next_invocation())
+        request = _client.wait_next_invocation()
+        if "clonesafe-previous-failure" in request.headers and has_late_work():
+            print("The worker terminates: a failed handler has left work.", file=sys.stderr)
+            # The gateway runs the request on another worker.
+            os._exit(1)
+        handle_event_request(_client, handler, request)
 
 
 def _create_sql_loop(handler_name: str) -> Callable[[Handler], NoReturn]:
@@ -160,7 +165,7 @@ def _import_handler(handler_name: str) -> Handler:
 def _prepare_checkpoint(connection: Connection) -> None:
     """Do once, for all workers, whatever each of them would otherwise do on first use."""
     connection.send_request("/clonesafe/v1/ping")
-    json.loads(encode_response({"key": [1, 1.5, "text"]}))
+    parse_payload(encode_response({"key": [1, 1.5, "text"]}))
     _reseeding.prepare_reseeding()
     # Every worker would write the buffered text again.
     _flush_output()
@@ -210,7 +215,7 @@ def handle_event_request(client: LambdaRuntimeClient, handler: Handler, request:
     client.trace_header = trace_header
     request_epoch = read_epoch()
     try:
-        result = handler(json.loads(request.body or b"{}"), context)
+        result = handler(parse_payload(request.body or b"{}"), context)
         post_outcome, body = client.post_invocation_result, encode_response(result)
     except BaseException as error:
         # A forked child that calls `sys.exit` must not answer in its parent's place.

@@ -11,7 +11,6 @@ import contextlib
 import copy
 import dataclasses
 import itertools
-import json
 import os
 import struct
 import time
@@ -19,12 +18,19 @@ import uuid
 from collections.abc import Collection, Mapping
 from typing import Any
 from unittest import mock
-from urllib.parse import parse_qs
 
 from . import _connection, _generation_page, _hooks, bootstrap
 from ._context import Context
-from ._json import encode_json, encode_response
-from ._test_host import MAX_PAYLOAD_BYTES, Execution, TestHost, is_valid_request_id
+from ._json import encode_json, encode_response, parse_payload
+from ._test_hooks import collect_after_restore_hooks
+from ._test_host import (
+    MAX_PAYLOAD_BYTES,
+    Execution,
+    TestHost,
+    check_entry_text,
+    is_valid_request_id,
+)
+from ._test_http import create_http_event, find_error_status, find_response_error
 
 __all__ = ["ConflictError", "Result", "Worker"]
 
@@ -32,8 +38,6 @@ _HANDLER_TIMEOUT_MS = 5000
 _READ_METHODS = ("GET", "HEAD", "OPTIONS")
 
 _generations = itertools.count(time.time_ns() // 1000)
-# A module registers its hooks only at its first import, and each Worker runs them.
-_after_restore_hooks: dict[str, list[_hooks.Hook]] = {}
 
 
 class ConflictError(Exception):
@@ -73,7 +77,7 @@ class Worker:
         self._commit_statuses = commit_statuses
         self._host = TestHost(secrets or {})
         self._patches: contextlib.ExitStack | None = None
-        self._commits: dict[str, tuple[str | None, str, Any]] = {}
+        self._commits: dict[str, tuple[str | None, bytes, Any]] = {}
 
     def __enter__(self) -> Worker:
         if _generation_page.read_generation() != 0:
@@ -92,7 +96,7 @@ class Worker:
             self._handler = bootstrap._import_handler(self._handler_name)
             _hooks.run_before_checkpoint_hooks()
             _write_generation(page)
-            for hook in _collect_after_restore_hooks(self._handler_name.rpartition(".")[0]):
+            for hook in collect_after_restore_hooks(self._handler_name.rpartition(".")[0]):
                 _hooks.call_hook(hook)
             _hooks.run_after_restore_hooks(reports_hooks=False)
             self._patches = patches.pop_all()
@@ -109,7 +113,7 @@ class Worker:
         The options are `request_id`, `caller`, `is_probe`, `traceparent` and `execution_count`.
         All executions but the last are discarded, as after a crash or a hedge.
         """
-        return self._run_attempt(event, event, is_read_only=False, **options)
+        return self._run_attempt(event, event, None, **options)
 
     def invoke_route(
         self,
@@ -123,17 +127,17 @@ class Worker:
         method, _, target = route.partition(" ")
         if not (method.isupper() and target.startswith("/")):
             raise ValueError(f'route is {route!r}, expected a form such as "POST /payments"')
-        event = _create_http_event(method, target, headers or {}, options.get("caller"))
+        event = create_http_event(method, target, headers or {}, options.get("caller"))
         if body is not None:
             event["body"] = encode_json(body).decode()
             event["headers"].setdefault("content-type", "application/json")
-        return self._run_attempt(event, [route, body], method in _READ_METHODS, **options)
+        return self._run_attempt(event, [route, body], method, **options)
 
     def _run_attempt(
         self,
         event: object,
         identifying_value: object,
-        is_read_only: bool,
+        route_method: str | None,
         *,
         request_id: str | None = None,
         caller: str | None = None,
@@ -143,6 +147,7 @@ class Worker:
     ) -> Result:
         if self._patches is None:
             raise RuntimeError("the Worker is not open; use it in a `with` statement")
+        is_read_only = route_method in _READ_METHODS
         if request_id is None or is_read_only or is_probe:
             request_id = str(uuid.uuid4())
         if not is_valid_request_id(request_id):
@@ -150,7 +155,7 @@ class Worker:
         if execution_count < 1:
             raise ValueError(f"execution_count is {execution_count}, expected at least 1")
         payload = _check_size("event", encode_json(event))
-        fingerprint = json.dumps(json.loads(encode_json(identifying_value)), sort_keys=True)
+        fingerprint = _compute_fingerprint(parse_payload(encode_json(identifying_value)))
         if request_id in self._commits:
             return self._replay_commit(request_id, caller, fingerprint)
 
@@ -168,15 +173,17 @@ class Worker:
             return result
         if is_read_only and (result.entries or result.messages):
             return Result(error=RuntimeError("a GET, HEAD or OPTIONS request cannot stage writes"))
-        status = _find_http_status(event, result.response)
-        if status >= (500 if is_read_only else 400) and status not in self._commit_statuses:
+        if route_method and (message := find_response_error(result.response)):
+            return Result(error=ValueError(message))
+        event = parse_payload(payload)
+        if status := find_error_status(event, result.response, self._commit_statuses, is_read_only):
             return Result(result.response, RuntimeError(f"HTTP status {status} does not commit"))
         if is_read_only or is_probe:
             return Result(result.response)
         self._commits[request_id] = (caller, fingerprint, copy.deepcopy(result.response))
         return dataclasses.replace(result, is_committed=True)
 
-    def _replay_commit(self, request_id: str, caller: str | None, fingerprint: str) -> Result:
+    def _replay_commit(self, request_id: str, caller: str | None, fingerprint: bytes) -> Result:
         stored_caller, stored_fingerprint, response = self._commits[request_id]
         if caller and stored_caller and caller != stored_caller:
             return Result(error=ConflictError("the request ID is committed by another caller"))
@@ -189,13 +196,14 @@ class Worker:
         headers["lambda-runtime-aws-request-id"] = execution.id
         headers["lambda-runtime-deadline-ms"] = str(time.time_ns() // 10**6 + _HANDLER_TIMEOUT_MS)
         try:
-            output = self._handler(json.loads(payload), Context(headers))
+            output = self._handler(parse_payload(payload), Context(headers))
             body = _check_size("response", encode_response(output))
+            check_entry_text(execution.entries)
         except (Exception, SystemExit) as error:
             return Result(error=error)
         finally:
             self._host.execution = None
-        response = output if isinstance(output, bytes) else json.loads(body)
+        response = output if isinstance(output, bytes) else parse_payload(body)
         return Result(response, entries=execution.entries, messages=execution.messages)
 
 
@@ -206,14 +214,14 @@ def _write_generation(page: bytearray) -> None:
     struct.pack_into("<8xQ32sI12x64s", page, 0, *fields)
 
 
-def _collect_after_restore_hooks(module_name: str) -> list[_hooks.Hook]:
-    """Move the hooks that no Worker has run yet to those of `module_name`, and return these."""
-    hooks = _after_restore_hooks.setdefault(module_name, [])
-    aws_registrations = _hooks._get_aws_registrations("get_after_restore")
-    hooks += [*_hooks._after_restore_hooks, *map(_hooks._bind_arguments, aws_registrations)]
-    _hooks._after_restore_hooks.clear()
-    aws_registrations.clear()
-    return hooks
+def _compute_fingerprint(value: object) -> bytes:
+    """The order of an object's members does not count."""
+    if isinstance(value, dict):
+        members = [_compute_fingerprint([*member]) for member in value.items()]
+        return b"{%b}" % b",".join(sorted(members))
+    if isinstance(value, list):
+        return b"[%b]" % b",".join(map(_compute_fingerprint, value))
+    return encode_json(value)
 
 
 def _check_size(name: str, content: bytes) -> bytes:
@@ -222,35 +230,3 @@ def _check_size(name: str, content: bytes) -> bytes:
             f"the {name} has {len(content)} bytes, expected at most {MAX_PAYLOAD_BYTES}"
         )
     return content
-
-
-def _find_http_status(event: object, response: object) -> int:
-    """Return 200 unless `event` has one of API Gateway's formats."""
-    is_http = isinstance(event, dict) and ("httpMethod" in event or "rawPath" in event)
-    return int(response.get("statusCode", 200)) if is_http and isinstance(response, dict) else 200
-
-
-def _create_http_event(
-    method: str, target: str, headers: Mapping[str, str], caller: str | None
-) -> dict[str, Any]:
-    path, _, query = target.partition("?")
-    parameters = parse_qs(query, keep_blank_values=True)
-    return {
-        "version": "2.0",
-        "routeKey": "$default",
-        "rawPath": path,
-        "rawQueryString": query,
-        "queryStringParameters": {name: ",".join(values) for name, values in parameters.items()},
-        "headers": {"host": "localhost"} | {name.lower(): text for name, text in headers.items()},
-        "isBase64Encoded": False,
-        "requestContext": {
-            "http": {
-                "method": method,
-                "path": path,
-                "protocol": "HTTP/1.1",
-                "sourceIp": "127.0.0.1",
-            },
-            "stage": "$default",
-            **({"authorizer": {"iam": {"userId": caller}}} if caller else {}),
-        },
-    }

@@ -19,6 +19,7 @@
 //! ```
 
 mod host;
+mod output;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -31,6 +32,7 @@ use serde_json::Value;
 
 pub(crate) use self::host::answer_call;
 use self::host::{TestHost, create_response, is_valid_identifier};
+use self::output::{find_error_status, has_null_character};
 use crate::identity::attach_to_test_page;
 use crate::invocation::{Failure, call_handler};
 use crate::json::encode_json;
@@ -150,6 +152,8 @@ impl Commit {
 
 /// A function named `test` whose hooks have run. It remembers the request IDs that it commits.
 pub struct Worker {
+    /// As under the manifest's `[http]`. The default is 402.
+    pub commit_statuses: Vec<u32>,
     host: TestHost,
     handler: Handler,
     commits: HashMap<String, Commit>,
@@ -195,6 +199,7 @@ impl Worker {
             })
         };
         Ok(Self {
+            commit_statuses: vec![402],
             host,
             handler: Box::new(handler),
             commits: HashMap::new(),
@@ -265,7 +270,12 @@ impl Worker {
             response: parse_bounded_json("response", &body?)?,
             ..AttemptResult::default()
         };
-        if !attempt.is_probe {
+        let event = parse_bounded_json("payload", payload)?;
+        if let Some(status) = find_error_status(&event, &result.response, &self.commit_statuses) {
+            result.error = Some(format!("HTTP status {status} does not commit"));
+        } else if host.entries.iter().any(has_null_character) {
+            return Err("an entry cannot have U+0000".into());
+        } else if !attempt.is_probe {
             (result.is_committed, result.entries, result.messages) =
                 (true, host.entries, host.messages);
         }

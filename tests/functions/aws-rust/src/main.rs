@@ -2,9 +2,10 @@
 //!
 //! Its generators are frozen into the image unless `RESEED` is set. With `SKIP_RESTORE_CALL` the
 //! runtime never calls `restore/next`, and the function uses no generator from the image. It calls
-//! the SDK only with `USE_SDK`.
+//! the SDK only with `USE_SDK`. With `STREAMING` it streams its responses instead.
 
 mod sdk_calls;
+mod streaming;
 
 use std::env;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -115,6 +116,9 @@ fn is_set(name: &str) -> bool {
 }
 
 fn main() -> Result<(), Error> {
+    if is_set("STREAMING") {
+        return tokio::runtime::Runtime::new()?.block_on(streaming::serve_requests());
+    }
     if is_set("SKIP_RESTORE_CALL") {
         // SAFETY: No other thread exists yet.
         unsafe { env::remove_var("AWS_LAMBDA_INITIALIZATION_TYPE") };

@@ -17,6 +17,7 @@ enum Operation {
     GetEvents,
     UseStoredHandles,
     Fork,
+    ReturnInChild,
     CountTicks,
     StageFromThreads { thread_count: usize },
     StageAndFail,
@@ -121,6 +122,16 @@ async fn run_operation(
             sample_in_child()?,
             sample_sdk()
         ])),
+        Operation::ReturnInChild => {
+            // SAFETY: The child takes no lock that another thread holds.
+            let child_id = unsafe { libc::fork() };
+            if child_id == 0 {
+                return Ok("child".into());
+            }
+            // SAFETY: `waitpid` accepts a null pointer for the status.
+            unsafe { libc::waitpid(child_id, std::ptr::null_mut(), 0) };
+            Ok("parent".into())
+        }
         Operation::StageFromThreads { thread_count } => thread::scope(|scope| {
             let threads: Vec<_> = (0..thread_count)
                 .map(|index| scope.spawn(move || ledger.stage_entries(context, &[index])))

@@ -4,6 +4,8 @@ INSERT INTO accounts VALUES (1, 0);
 -- Django declares each foreign key so.
 ALTER TABLE items ADD account_id integer DEFAULT 1 REFERENCES accounts INITIALLY DEFERRED;
 
+CREATE TYPE payment_state AS ENUM ('paid');
+
 CREATE TABLE deposits (name text);
 CREATE FUNCTION book_deposit() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN

@@ -19,7 +19,7 @@ pub enum Effect {
     TemporaryObject,
     /// Writes a table with a deferrable trigger.
     DeferrableTrigger,
-    /// Can leave a session lock, which outlives a rollback.
+    /// Can leave a session lock, which outlives a rollback, and would outlive the invocation.
     SessionLock,
     /// A routine resets `app.tenant`.
     RoutineReset,
@@ -120,6 +120,9 @@ impl Contract {
                         && CONNECTIONS[connection_index].1.contains("app.tenant")
                     {
                         self.allowed_refusals.push(Refusal::ResetSetting);
+                    }
+                    if *effect == Effect::SessionLock {
+                        self.allowed_refusals.push(Refusal::SessionLock);
                     }
                     self.has_lock |= matches!(effect, Effect::Lock | Effect::SessionLock);
                     self.open_blocks[connection_index].push(*effect);

@@ -342,3 +342,42 @@ async fn later_block_with_a_constraint_whose_mode_cannot_be_restored_commits_not
         .assert_programs_fail(&programs, Refusal::UnnamedConstraint)
         .await;
 }
+
+#[tokio::test]
+async fn setting_with_an_unusual_name_or_value_lasts_as_on_a_server() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let programs = [
+        "a SET transaction_context.merchant_id = 'm_1'
+         a SHOW transaction_context.merchant_id",
+        "a BEGIN; SET LOCAL transaction_context.merchant_id = 'm_2'
+         a SHOW transaction_context.merchant_id; COMMIT",
+        "c SET app.tenant = \"default\"
+         c SELECT get_tenant()",
+        "a SET transfer.\"from\" = 'a_1'
+         a SELECT current_setting('transfer.from')",
+        "a SET app.tenant = 'x'
+         a RESET \"all\"
+         a SELECT get_tenant()",
+        "a SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new
+         a SHOW jit",
+    ];
+    let mut comparison = Comparison::new(&cluster, "").await;
+    comparison.assert_programs_match(&programs).await;
+    let steps = json!([["a", "query", "SET U&\"app.tenant\" = 'x'"]]);
+    assert_eq!(run_program(&cluster, steps).await[0], "error 0A000");
+}
+
+#[tokio::test]
+async fn script_with_a_syntax_error_runs_no_transaction_command() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let programs = [
+        "a BEGIN\na ROLLBACK; SELEC",
+        "a BEGIN; SAVEPOINT s\na RELEASE s; SELEC\na ROLLBACK TO s",
+        "a BEGIN; SELEC",
+        "a BEGIN; INSERT INTO items VALUES ('b'); SELECT 1 / 0; SELEC",
+        "a BEGIN\na \"commit\"",
+    ]
+    .map(|start| format!("{start}\na INSERT INTO items VALUES ('a')\na ROLLBACK"));
+    let mut comparison = Comparison::new(&cluster, "").await;
+    comparison.assert_programs_match(&programs).await;
+}

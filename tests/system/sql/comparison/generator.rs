@@ -236,12 +236,13 @@ const OVERLAPPING_STATEMENTS: &[Template] = &[
         "INSERT INTO audits (note) SELECT sum(balance) FROM accounts",
     ),
 ];
-const PROTOCOLS: [Protocol; 5] = [
+const PROTOCOLS: [Protocol; 6] = [
     Protocol::Simple,
     Protocol::Simple,
     Protocol::Unnamed,
     Protocol::Named,
     Protocol::Suspended,
+    Protocol::Prepared,
 ];
 
 struct Generator<'a, 'b> {

@@ -3,6 +3,7 @@
 mod contract;
 mod examples;
 mod generator;
+mod messages;
 mod random;
 mod session;
 

@@ -24,6 +24,8 @@ pub enum Protocol {
     Named,
     /// A final `SELECT` is fetched with two Execute messages.
     Suspended,
+    /// Only the statement is described, and not its portal, as by tokio-postgres.
+    Prepared,
 }
 
 /// Returns the messages that run `statements` and get one ReadyForQuery message.
@@ -39,7 +41,7 @@ pub fn encode_request(protocol: Protocol, statements: &[&str]) -> BytesMut {
     for (index, text) in statements.iter().enumerate() {
         frontend::close(b'S', name, &mut request).unwrap();
         frontend::parse(name, text, empty(), &mut request).unwrap();
-        if protocol == Protocol::Named {
+        if matches!(protocol, Protocol::Named | Protocol::Prepared) {
             frontend::describe(b'S', name, &mut request).unwrap();
         }
         let values = text.contains("$1").then_some(PARAMETER_VALUE);
@@ -49,7 +51,9 @@ pub fn encode_request(protocol: Protocol, statements: &[&str]) -> BytesMut {
         };
         let result = frontend::bind("", name, [], values, encode_value, [], &mut request);
         assert!(result.is_ok());
-        frontend::describe(b'P', "", &mut request).unwrap();
+        if protocol != Protocol::Prepared {
+            frontend::describe(b'P', "", &mut request).unwrap();
+        }
         let is_last = index + 1 == statements.len();
         if protocol == Protocol::Suspended && is_last && text.starts_with("SELECT") {
             frontend::execute("", 1, &mut request).unwrap();
@@ -65,11 +69,37 @@ pub fn encode_request(protocol: Protocol, statements: &[&str]) -> BytesMut {
 pub struct Answer {
     /// The rows and the command tag of each statement that succeeded.
     pub results: Vec<String>,
+    /// The type of each message but the asynchronous ones, with the columns of a RowDescription.
+    pub messages: Vec<String>,
     /// The SQLSTATE, and the name of the violated constraint if there is one.
     pub error: Option<String>,
     pub transaction_status: char,
     /// The last value that a ParameterStatus message of the connection has reported.
     pub time_zone: String,
+}
+
+impl Answer {
+    /// Removes those messages of the failed statement that depend on how early its error is found.
+    fn remove_optional_messages(&mut self) {
+        // Each request in the extended protocol starts with a Close message.
+        let is_simple = self.messages[0] != "3";
+        let last_result = self.messages.iter().rposition(|message| message == "C");
+        let mut messages = self
+            .messages
+            .split_off(last_result.map_or(0, |index| index + 1));
+        let has_rows = messages.iter().any(|message| message == "D");
+        let is_cursor_missing = self.error.as_deref() == Some("34000");
+        messages.retain(|message| match &message[..1] {
+            // The endpoint acknowledges Parse and Bind before the backend has seen them.
+            "1" | "2" => false,
+            // A server describes a simple query's RETURNING list only after its execution.
+            "T" if is_simple => has_rows,
+            // The cursors of a committed block are closed only when the next block begins.
+            "T" | "n" => is_simple || !is_cursor_missing,
+            _ => true,
+        });
+        self.messages.extend(messages);
+    }
 }
 
 /// Returns `None` if `bytes` has no ReadyForQuery message. `time_zone` is the previous answer's.
@@ -80,7 +110,12 @@ pub fn decode_answer(bytes: &[u8], time_zone: &str) -> Option<Answer> {
         ..Answer::default()
     };
     loop {
-        match Message::parse(&mut buffer).unwrap()? {
+        let tag = char::from(*buffer.first()?);
+        let message = Message::parse(&mut buffer).unwrap()?;
+        if !"ANS".contains(tag) {
+            answer.messages.push(describe_message(tag, &message));
+        }
+        match message {
             Message::DataRow(row) => {
                 for range in row.ranges().iterator().map(Result::unwrap) {
                     let value = range.map_or(&b"NULL"[..], |range| &row.buffer()[range]);
@@ -97,6 +132,7 @@ pub fn decode_answer(bytes: &[u8], time_zone: &str) -> Option<Answer> {
                     .filter(|field| b"Cn".contains(&field.type_()))
                     .map(|field| field.value_bytes().escape_ascii().to_string());
                 answer.error = Some(Vec::from_iter(values).join(" "));
+                answer.remove_optional_messages();
             }
             Message::ParameterStatus(body) if body.name().unwrap() == "TimeZone" => {
                 answer.time_zone = body.value().unwrap().to_owned();
@@ -108,6 +144,16 @@ pub fn decode_answer(bytes: &[u8], time_zone: &str) -> Option<Answer> {
             _ => {}
         }
     }
+}
+
+fn describe_message(tag: char, message: &Message) -> String {
+    let mut text = tag.to_string();
+    if let Message::RowDescription(body) = message {
+        for field in body.fields().iterator().map(Result::unwrap) {
+            text += &format!(" {}:{}:{}", field.name(), field.type_oid(), field.format());
+        }
+    }
+    text
 }
 
 pub struct PlainSession {

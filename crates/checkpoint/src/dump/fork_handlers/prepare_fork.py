@@ -196,7 +196,29 @@ def reseed_before_handlers(handlers: list[Handler]) -> None:
         child_handlers.append(reseeding.reseed_worker)
 
 
+def call_aws_hook(hook: Callable[..., object], args: Any, kwargs: Any) -> None:
+    result = hook(*args, **kwargs)
+    # 0x2A0 has the flags of a generator, a coroutine and an asynchronous generator function.
+    is_deferred = getattr(getattr(hook, "__code__", None), "co_flags", 0) & 0x2A0
+    if is_deferred or type(result).__name__ == "coroutine":
+        raise TypeError(
+            f"hook {getattr(hook, '__qualname__', type(hook).__name__)} is a coroutine or "
+            "generator function, so a call would not run it; register a plain function"
+        )
+
+
+def guard_aws_hooks() -> None:
+    """Fail a restore whose hook `awslambdaric` only calls, unless the SDK checks the hooks."""
+    aws_hooks = sys.modules.get("snapshot_restore_py")
+    has_sdk_check = os.environ.get("_CLONESAFE_HOOK_RUNNER") == "clonesafe"
+    if aws_hooks and not has_sdk_check and "clonesafe._aws_runtime" not in sys.modules:
+        registrations = aws_hooks.get_after_restore()
+        for index, registration in enumerate(registrations):
+            registrations[index] = (call_aws_hook, registration, {})
+
+
 def run_before_handlers() -> None:
+    guard_aws_hooks()
     save_exempt_generators()
     prepare_reseeding()
     before_handlers, parent_handlers, registered_child_handlers = (

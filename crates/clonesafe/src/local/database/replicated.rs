@@ -49,9 +49,9 @@ impl ReplicatedDatabase {
         for (member_index, member_ports) in member_ports.iter_mut().enumerate() {
             let name = cell.format_node_name(&format_member_name(member_index));
             for (port_index, port) in member_ports.iter_mut().enumerate() {
-                *port = ports
-                    .reserve_for_database(&format!("{name}-{port_index}"))?
-                    .port();
+                let port_name = format!("{name}-{port_index}");
+                *port = ports.reserve_for_database(&port_name)?.port();
+                ports.pin_port(&port_name);
             }
             members.push(Member {
                 directory: directory.join(format_member_name(member_index)),

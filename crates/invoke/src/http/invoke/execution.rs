@@ -7,29 +7,25 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use clonesafe_protocol::deadline::{Stage, TimeBudget};
-use clonesafe_protocol::http_event::MAX_ROUTE_BODY_BYTES;
-use clonesafe_protocol::limits::MAX_PAYLOAD_BYTES;
 use clonesafe_protocol::rpc::RequestKey;
 use tokio::time::{Instant, timeout};
 
 use super::json_payload::check_json_syntax;
 use super::options::Options;
-use super::request_key::{complete_request_key, create_request_key};
+use super::preparation::{PreparedRequest, REPLAY_TIMEOUT, prepare_request};
+use super::request_key::complete_request_key;
 use super::response::encode_outcome;
 use super::route_request::RouteRequest;
-use crate::admission::limit_admission;
 use crate::attempts::{Invocation, Outcome};
 use crate::cell::Cell;
 use crate::error::ApiError;
 use crate::http::authorization::Caller;
-use crate::http::qualifier::{Destination, find_destination};
+use crate::http::qualifier::Destination;
 use crate::metrics::Observation;
 use crate::payload_hasher::MAX_INLINE_HASH_BYTES;
 use crate::routing::Target;
 use crate::state::InvokePath;
 
-const REPLAY_TIMEOUT: Duration = TimeBudget::DEFAULT.get_timeout(Stage::Replay);
 /// How long a refusal waits for the lookup that can replace it with a stored response.
 const REFUSAL_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -84,7 +80,7 @@ async fn resolve_replay(
 }
 
 pub(super) async fn run_invocation(
-    invoke_path: &InvokePath,
+    invoke_path: &Arc<InvokePath>,
     caller: &Caller,
     target: Target<'_>,
     options: &Options,
@@ -95,31 +91,15 @@ pub(super) async fn run_invocation(
     let is_request_id_new = options.request_id.is_generated();
     let requires_own_response = options.request_id.requires_own_response();
     let route_request = options.route_request.as_deref();
-    let max_bytes = route_request.map_or(MAX_PAYLOAD_BYTES, |_| MAX_ROUTE_BODY_BYTES);
-    let payload = (invoke_path.admission).read_payload(target.function_name, body, max_bytes);
-    let (payload, mut admission_permit) = limit_admission(receipt_time, payload).await??;
-    let mut key = create_request_key(target, caller.credential.status.caller.clone(), &payload);
-    if let Some(request) = route_request {
-        request.extend_digest(&mut key.payload_digest);
-        request.extend_digest(&mut key.canonical_digest);
-    }
-    let cell = invoke_path.find_cell(target.function_name, target.request_id);
-    let cell = limit_admission(receipt_time, cell).await??;
-    let _cell_permit = cell.admit_request(payload.len())?;
-    let destination =
-        limit_admission(receipt_time, find_destination(invoke_path, cell, target)).await?;
-    caller.confirm_credential(invoke_path, receipt_time).await?;
+    let PreparedRequest {
+        payload,
+        mut key,
+        cell,
+        mut destination,
+        mut admission_permit,
+        cell_permit,
+    } = prepare_request(invoke_path, caller, target, options, receipt_time, body).await?;
     let find_replay = |key| (cell.invoker).find_replay(key, receipt_time + REPLAY_TIMEOUT);
-    if !options.is_dry_run
-        && let Err(error) = options.request_id.check_uniqueness(&caller.credential)
-    {
-        // An earlier attempt may have used a gateway of release 0.2.0, or another credential.
-        if options.request_id.is_sdk_retry() && find_replay(key).await.is_some() {
-            let cause = "the invocation ID may be committed, by this call or by another";
-            return Err(ApiError::OutcomeUnknown(cause.to_owned()));
-        }
-        return Err(error);
-    }
     let resolve_replay = |outcome, key| {
         resolve_replay(
             invoke_path,
@@ -131,7 +111,6 @@ pub(super) async fn run_invocation(
             receipt_time,
         )
     };
-    let mut destination = destination?;
     if let Some(request) = route_request {
         destination = request.restrict_destination(destination, &options.request_id);
     }
@@ -157,7 +136,9 @@ pub(super) async fn run_invocation(
         Destination::Route(route) => {
             observation.version = Some(Arc::clone(&route.metrics));
             let admission = async {
-                admission_permit.start_invocation(route.get_max_concurrent_requests())?;
+                let max_count = route.get_max_concurrent_requests();
+                admission_permit
+                    .start_invocation(cell.limit_invocations(max_count, invoke_path.cells.len()))?;
                 complete_key(invoke_path, options, &mut key, &payload, receipt_time).await
             };
             match admission.await {
@@ -183,6 +164,7 @@ pub(super) async fn run_invocation(
                         aws_trace_header: options.aws_trace_header.clone(),
                         requests_log_tail: options.requests_log_tail,
                         _admission_permit: admission_permit,
+                        _cell_permit: cell_permit,
                         deadline,
                         route,
                     };

@@ -4,6 +4,7 @@ mod event;
 mod execution;
 mod json_payload;
 mod options;
+mod preparation;
 mod request_key;
 mod response;
 mod route;
@@ -68,7 +69,7 @@ pub async fn invoke_function(
                 &invoke_path,
                 &caller,
                 target,
-                &options.request_id,
+                &options,
                 delay_s,
                 receipt_time,
                 body,

@@ -8,7 +8,7 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::Response;
 use clonesafe_faults::is_injected;
 use clonesafe_protocol::http_event::is_reserved_header;
-use clonesafe_protocol::http_response::HttpResponse;
+use clonesafe_protocol::http_response::{HttpResponse, can_discard_status};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -51,8 +51,7 @@ impl ErrorDocument<'_> {
     fn parse_discarded_response(&self) -> Option<HttpResponse> {
         let status = StatusCode::from_u16(self.status_code).ok()?;
         let response = HttpResponse::parse_json(self.response?.get().as_bytes()).ok()?;
-        (status.is_client_error() || status.is_server_error())
-            .then_some(HttpResponse { status, ..response })
+        can_discard_status(self.status_code.into()).then_some(HttpResponse { status, ..response })
     }
 }
 

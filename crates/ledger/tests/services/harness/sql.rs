@@ -36,6 +36,11 @@ impl Sql {
         self.client.query_one(query, &[]).await.unwrap().get(0)
     }
 
+    pub async fn query_texts(&self, query: &str) -> Vec<String> {
+        let rows = self.client.query(query, &[]).await.unwrap();
+        rows.iter().map(|row| row.get(0)).collect()
+    }
+
     pub async fn count_entries(&self) -> i64 {
         self.count_rows("clonesafe.ledger_entries").await
     }

@@ -59,7 +59,7 @@ pub(crate) struct Elector {
     has_heard_from: [bool; MEMBER_COUNT],
     /// The primary to whose history the data was rewound just before this incarnation.
     rewind_source: Option<Incarnation>,
-    /// Known only while this incarnation has no server.
+    /// Known only while this incarnation has no server, or a detached one with incomplete data.
     wal_end: Option<WalEnd>,
     /// Known only while this incarnation has no server.
     retained_wal: Option<RetainedWal>,
@@ -156,7 +156,7 @@ impl Elector {
         self.status.has_orphaned_pages = has_orphaned_pages;
     }
 
-    /// Lets a member with damaged or broken data vote.
+    /// Lets a member with damaged, broken or incomplete data vote.
     pub(crate) fn set_wal_end(&mut self, wal_end: Option<WalEnd>) {
         self.wal_end = wal_end;
     }

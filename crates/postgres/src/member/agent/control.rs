@@ -8,10 +8,14 @@ use tokio::time::sleep;
 use super::condition::DataCondition;
 use super::step_timer::StepTimer;
 use super::{Agent, STEP_INTERVAL};
-use crate::election::{Action, Incarnation, MEMBER_COUNT, Role, ServerState, WalEnd};
+use crate::election::{
+    Action, Incarnation, MEMBER_COUNT, Role, ServerState, Status, WalEnd, list_truncation_points,
+};
 use crate::error::Result;
 use crate::files::remove_path;
+use crate::member::confirmation::is_unconfirmed;
 use crate::member::context::{DATA_DIRECTORY, SEED_MARKER};
+use crate::member::diverged_wal::truncate_diverged_wal;
 use crate::member::fence;
 use crate::member::flush_record::record_flushed_lsn;
 use crate::member::fork_segment::PendingUpstream;
@@ -21,6 +25,7 @@ use crate::member::postmaster::Postmaster;
 use crate::member::probe::{Probe, Problem};
 use crate::member::promotion::{complete_promotion, prepare_promotion};
 use crate::member::timeline::read_history;
+use crate::member::wal_end::find_wal_end;
 use crate::member::wal_files::WalFiles;
 use crate::member::wal_retention::{are_all_caught_up, maintain_retention, write_retention};
 use crate::orphans::escalate_shutdown;
@@ -48,6 +53,9 @@ impl Agent<'_> {
             .postmaster
             .insert(Postmaster::start(context, store, is_hot_standby, incarnation).await?);
         let probe = Probe::new(context, wal_files.clone(), postmaster.get_pid(), replay_end);
+        if !self.wait_for_confirmation(wal_files).await? {
+            return Ok(Action::Restart);
+        }
         let monitor = self.integrity.monitor_server(context);
         tokio::select! {
             action = self.control_server(wal_files, probe, is_hot_standby, health_sender, retention_mib) => action,
@@ -66,6 +74,7 @@ impl Agent<'_> {
         mut retention_mib: watch::Receiver<u64>,
     ) -> Result<Action> {
         let (mut pending_upstream, mut has_followed) = (None, false);
+        let mut incomplete_wal_end = None;
         let mut step_timer = StepTimer::new(self.elector.get_status());
         while let Some(postmaster) = &mut self.postmaster {
             if postmaster.has_exited() {
@@ -124,6 +133,25 @@ impl Agent<'_> {
             if self.apply_consent()? {
                 break;
             }
+            // Such a server is detached, and its files have all WAL that it has acknowledged since the rewind.
+            incomplete_wal_end = match (&state, incomplete_wal_end) {
+                (
+                    ServerState::Recovering {
+                        is_incomplete: true,
+                        ..
+                    },
+                    None,
+                ) => find_wal_end(self.context, wal_files).await,
+                (
+                    ServerState::Recovering {
+                        is_incomplete: true,
+                        ..
+                    },
+                    wal_end,
+                ) => wal_end,
+                _ => None,
+            };
+            self.elector.set_wal_end(incomplete_wal_end);
             let was_elected = self.elector.get_status().role == Role::Elected;
             let action = self.run_step(&state).await?;
             if let Some(source) = self.find_required_copy(action) {
@@ -141,7 +169,14 @@ impl Agent<'_> {
                     probe.request_detachment();
                 }
                 Some(Action::Follow { .. }) if !is_hot_standby => break,
+                // The next incarnation compares the data with this primary's.
+                Some(Action::Follow { .. }) if is_unconfirmed(self.context) => break,
                 Some(Action::Follow { primary_index }) => {
+                    if let Some(action) =
+                        self.truncate_wal(&state, primary_index, wal_files).await?
+                    {
+                        return Ok(action);
+                    }
                     probe.discard_position();
                     has_followed = true;
                     remove_path(&self.context.get_path(SEED_MARKER))?;
@@ -204,6 +239,21 @@ impl Agent<'_> {
                 self.condition = DataCondition::Damaged(description);
                 return true;
             }
+            Problem::FailingSessions(message) => {
+                let description = format!("each new session fails: {message}");
+                // A cause that the members share leaves no two working, and another copy would have it too.
+                let working_count = self
+                    .peers
+                    .iter()
+                    .flatten()
+                    .filter(|peer| peer.is_working())
+                    .count();
+                self.condition = match working_count == MEMBER_COUNT - 1 && !self.has_new_data {
+                    true => DataCondition::Damaged(description),
+                    false => DataCondition::Impaired(description),
+                };
+                return self.condition.is_damaged();
+            }
             Problem::UnreadableWal => (
                 "PostgreSQL cannot replay the WAL that it has received",
                 true,
@@ -218,7 +268,8 @@ impl Agent<'_> {
                 false,
             ),
             Problem::StalledRecovery => (
-                "recovery makes no progress, and the server accepts no connection",
+                "recovery makes no progress, and the server accepts no connection; if all members run and \
+                 elect no primary, empty its directory to give up its WAL, which may have an acknowledged commit",
                 false,
             ),
         };
@@ -242,6 +293,33 @@ impl Agent<'_> {
             Action::Rewind { source, .. } => Some(source),
             _ => None,
         }
+    }
+
+    /// Removes the WAL that the history of the primary `primary_index` lacks, and returns the action that
+    /// must then precede streaming. Rewound data has no position, and its WAL is that primary's.
+    async fn truncate_wal(
+        &self,
+        state: &ServerState,
+        primary_index: usize,
+        wal_files: &WalFiles,
+    ) -> Result<Option<Action>> {
+        let position = state
+            .get_position()
+            .filter(|_| !is_injected("keep_wal_beyond_fork"));
+        let (
+            Some(position),
+            Some(Status {
+                role: Role::Primary { history, .. },
+                incarnation,
+                ..
+            }),
+        ) = (position, &self.peers[primary_index])
+        else {
+            return Ok(None);
+        };
+        let points =
+            list_truncation_points(position, self.elector.get_status().is_trusted, history);
+        truncate_diverged_wal(self.context, wal_files, position, points, *incarnation).await
     }
 
     fn describe_upstream(

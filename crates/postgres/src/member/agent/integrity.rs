@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::election::{Position, ServerState};
 use crate::error::Result;
 use crate::integrity::{Checker, Scope, UnreadablePage};
+use crate::member::confirmation::update_marker;
 use crate::member::context::{Context, DATA_DIRECTORY};
 use crate::member::control_data::ControlData;
 use crate::member::data::read_backup_start;
@@ -58,6 +59,10 @@ impl Integrity {
             find_loss_before_upgrade(context, &checker.store, &wal_files, redo_lsn).await?
         {
             return Ok(Some(damage));
+        }
+        // No primary writes to timeline 1, and a backup was verified against its manifest.
+        if timeline > 1 && !wal_files.is_backup(&control_data) {
+            update_marker(context, &checker.store)?;
         }
         let inspection =
             (checker.check_stopped_server(context.account.clone(), redo_lsn, has_crashed)).await?;

@@ -1,6 +1,7 @@
 //! Feeds observations to the [`Elector`] and performs its actions.
 
 mod condition;
+mod confirmation;
 mod control;
 mod integrity;
 mod membership;
@@ -32,6 +33,8 @@ use crate::orphans::kill_server_processes;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The most characters of an error in a status, which must fit in one datagram.
+const MAX_CAUSE_LENGTH: usize = 200;
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 pub(super) struct Agent<'a> {
@@ -105,6 +108,7 @@ impl<'a> Agent<'a> {
                 etcd_epoch: 0,
                 generations,
                 zone: zones.zone.clone(),
+                reachable_members: Default::default(),
             }),
             elector,
             postmaster: None,
@@ -150,6 +154,13 @@ impl<'a> Agent<'a> {
                 !matches!(action, Ok(Action::Restart | Action::HandOver) | Err(_));
             if let Err(error) = self.end_incarnation(action).await {
                 tracing::error!(%error, "the member failed and starts again");
+                if !self.condition.is_damaged() {
+                    let cause = String::from_iter(error.to_string().chars().take(MAX_CAUSE_LENGTH));
+                    self.condition = DataCondition::Impaired(format!(
+                        "the member has failed, and starts again: {cause}"
+                    ));
+                    self.publish_report();
+                }
                 sleep(RETRY_DELAY).await;
             }
             if is_replacing_data && let Ok(identity) = read_identity(&self.context.get_path("")) {

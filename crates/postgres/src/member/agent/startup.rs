@@ -9,7 +9,8 @@ use super::{Agent, RETRY_DELAY, STEP_INTERVAL};
 use crate::election::{Action, MEMBER_COUNT, Role, ServerState, Status, WalEnd};
 use crate::error::Result;
 use crate::files::{remove_path, write_private_file};
-use crate::member::context::{DATA_MARKER, SEED_MARKER};
+use crate::integrity::find_damaged_history;
+use crate::member::context::{DATA_DIRECTORY, DATA_MARKER, SEED_MARKER};
 use crate::member::control_data::{ControlData, read_control_data};
 use crate::member::identity::{
     CONTROL_FILE, Contents, inspect_contents, is_consent_pending, is_seed, read_database_id,
@@ -65,6 +66,10 @@ impl Agent<'_> {
         let control_data = read_control_data(context).await?;
         let wal_files = WalFiles::new(context, &control_data);
         remove_early_fork(context, &wal_files)?;
+        // The other checks need the history.
+        if let Some(description) = find_damaged_history(&context.get_path(DATA_DIRECTORY)) {
+            (self.condition, self.has_new_data) = (DataCondition::Damaged(description), false);
+        }
         if self.condition.is_damaged() {
             return self.wait_as_damaged(&wal_files).await;
         }

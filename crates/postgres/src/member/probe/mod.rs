@@ -15,7 +15,7 @@ use self::position::PositionState;
 use self::processes::inspect_processes;
 pub(super) use self::processes::list_possible_senders;
 use self::replication_session::ReplicationSession;
-use self::sql::SqlSession;
+use self::sql::{SqlSession, describe_data_error};
 use self::stall_timer::StallTimer;
 use super::context::{Context, DATA_DIRECTORY};
 use super::retained_wal::REPAIR_MARKER;
@@ -30,7 +30,9 @@ const STANDBY_WAIT_TIMEOUT: Duration = Duration::from_millis(150);
 /// The interval between two reads of `/proc`, and between two replication sessions.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-type Query<'a> = Pin<Box<dyn Future<Output = Option<(SqlSession, ServerState)>> + Send + 'a>>;
+/// The error has the server's message if its data has failed a new session.
+type QueryResult = std::result::Result<(SqlSession, ServerState), Option<String>>;
+type Query<'a> = Pin<Box<dyn Future<Output = QueryResult> + Send + 'a>>;
 
 /// What keeps a standby from having a position, or from replaying.
 pub(super) enum Problem {
@@ -44,6 +46,8 @@ pub(super) enum Problem {
     IncompleteRepair,
     /// Recovery stays at one segment, and the server answers no query.
     StalledRecovery,
+    /// Each new session has long failed because of the data, last with this message.
+    FailingSessions(String),
 }
 
 /// Probes one run of the server.
@@ -64,6 +68,10 @@ pub(super) struct Probe<'a> {
     position_timer: StallTimer,
     /// Runs while replay does not advance although it should.
     replay_timer: StallTimer,
+    /// Runs while the data fails each new session.
+    session_timer: StallTimer,
+    /// The message with which it did so last, once that timer has expired.
+    session_error: Option<String>,
     /// The last replayed LSN that the server has reported, or 0.
     replayed_lsn: u64,
     /// The end of the WAL, if all of it was on timeline 1, or 0.
@@ -101,6 +109,8 @@ impl<'a> Probe<'a> {
             }),
             position_timer: StallTimer::default(),
             replay_timer: StallTimer::default(),
+            session_timer: StallTimer::default(),
+            session_error: None,
             replayed_lsn: 0,
             initdb_end_lsn: 0,
             segment_lsn: None,
@@ -130,7 +140,11 @@ impl<'a> Probe<'a> {
         let state = state.inspect_err(|error| tracing::warn!(%error, "cannot probe the server"));
         (
             state.unwrap_or(ServerState::Unavailable),
-            self.problem.take(),
+            (self.problem.take())
+                .filter(|problem| {
+                    !matches!(problem, Problem::StalledRecovery) || self.session_error.is_none()
+                })
+                .or_else(|| self.session_error.clone().map(Problem::FailingSessions)),
         )
     }
 
@@ -175,12 +189,14 @@ impl<'a> Probe<'a> {
             let query = async move {
                 let mut session = match session {
                     Some(session) => session,
-                    None => SqlSession::open(context).await?,
+                    None => SqlSession::open(context)
+                        .await
+                        .map_err(|error| describe_data_error(&error))?,
                 };
-                let state = session.query_state(context).await?;
-                Some((session, state))
+                let state = session.query_state(context).await.ok_or(None)?;
+                Ok((session, state))
             };
-            Box::pin(async move { timeout(PROBE_TIMEOUT, query).await.ok()? })
+            Box::pin(async move { timeout(PROBE_TIMEOUT, query).await.unwrap_or(Err(None)) })
         });
         let result = match self.is_promoted {
             true => Ok(query.await),
@@ -188,7 +204,14 @@ impl<'a> Probe<'a> {
         };
         let Ok(result) = result else { return };
         self.query = None;
-        (self.sql_session, self.sql_state) = result.unzip();
+        match &result {
+            Err(Some(message)) => {
+                self.session_timer.record_value(0);
+                self.session_error = self.session_timer.has_expired().then(|| message.clone());
+            }
+            _ => (self.session_timer, self.session_error) = Default::default(),
+        }
+        (self.sql_session, self.sql_state) = result.ok().unzip();
         self.has_connected |= self.sql_state.is_some();
         match &self.sql_state {
             Some(ServerState::Standby(standby)) if standby.replayed_lsn != self.replayed_lsn => {

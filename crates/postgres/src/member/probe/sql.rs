@@ -37,10 +37,10 @@ pub(super) struct SqlSession {
 }
 
 impl SqlSession {
-    pub(super) async fn open(context: &Context) -> Option<Self> {
-        let client = context.connect_member(context.member_index).await.ok()?;
-        Some(Self {
-            statement: client.prepare(PROBE_QUERY).await.ok()?,
+    pub(super) async fn open(context: &Context) -> Result<Self, tokio_postgres::Error> {
+        let client = context.connect_member(context.member_index).await?;
+        Ok(Self {
+            statement: client.prepare(PROBE_QUERY).await?,
             client,
             replay_monitor: ReplayMonitor::default(),
             has_found_primary: false,
@@ -90,4 +90,13 @@ impl SqlSession {
 fn get_lsn(row: &Row, column_name: &str) -> u64 {
     row.get::<_, Option<PgLsn>>(column_name)
         .map_or(0, u64::from)
+}
+
+/// Returns the message of `error` if the server could not read a file (SQLSTATE class 58), or found corrupt data (XX).
+pub(super) fn describe_data_error(error: &tokio_postgres::Error) -> Option<String> {
+    let error = error.as_db_error()?;
+    let is_data_error = ["58", "XX"]
+        .iter()
+        .any(|class| error.code().code().starts_with(class));
+    is_data_error.then(|| error.message().to_owned())
 }

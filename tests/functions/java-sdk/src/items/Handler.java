@@ -69,6 +69,7 @@ public final class Handler {
                 "function_name", context.getFunctionName(),
                 "has_time_left", context.getRemainingTimeInMillis() > 0,
                 "secret", Clonesafe.getSecret("api-key").exposeSecret(),
+                "pool_size", pool.getMaximumPoolSize(),
                 "row_count", countItems(request.name()),
                 "text", Objects.toString(request.text(), ""));
     }

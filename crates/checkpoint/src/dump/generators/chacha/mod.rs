@@ -36,8 +36,8 @@ const MAX_STREAM_COUNTER: u64 = 1 << 23;
 const MIN_DISTINCT_BYTE_COUNT: u32 = 18;
 
 /// The buffer's offsets from the key. The compiler chooses the order of the fields, and a
-/// `ThreadRng` before 0.10 has further ones.
-const BUFFER_OFFSETS: [i64; 7] = [-272, -256, 48, 52, 56, 64, 80];
+/// `ThreadRng` before 0.10 has further ones. On wasm32, the index has four bytes.
+const BUFFER_OFFSETS: [i64; 8] = [-272, -264, -256, 48, 52, 56, 64, 80];
 /// The offsets of an unused generator's buffer and of its separate index, before `rand` 0.10.
 const UNUSED_LAYOUTS: [(i64, i64); 4] = [(-272, -16), (-256, 48), (56, 48), (64, 48)];
 /// The same for a `ReseedingRng`, in which a threshold and a remaining length follow the stream.

@@ -1,6 +1,7 @@
 //! Go's generators. Its runtime has no at-fork handler and no call that reseeds.
 
 mod chacha8;
+mod id_libraries;
 mod method_tables;
 mod pcg_variables;
 mod program;
@@ -49,6 +50,7 @@ pub(super) fn find_generators(
     }
     let mut refusals = BTreeMap::new();
     for program in &programs {
+        generators.extend(id_libraries::find_refusals(memory, program));
         let tables = find_source_tables(memory, modules, mappings, program)?;
         generators.extend(sources::find_generators(
             memory, modules, mappings, program, &tables,

@@ -78,8 +78,13 @@ impl Program {
         })
     }
 
+    /// Has each function that the linker has kept, also an inlined one, with a NUL after each name.
+    pub fn read_function_names(&self, memory: &File) -> Option<Vec<u8>> {
+        read_bytes(memory, &self.function_names)
+    }
+
     pub fn find_function(&self, memory: &File, name: &[u8]) -> Option<Range<u64>> {
-        let names = read_bytes(memory, &self.function_names)?;
+        let names = self.read_function_names(memory)?;
         let table = read_bytes(memory, &self.function_table)?;
         let read_field =
             |offset: usize| Some(u32::from_le_bytes(*table.get(offset..)?.first_chunk()?) as usize);

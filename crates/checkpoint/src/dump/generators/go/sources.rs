@@ -12,7 +12,7 @@ use std::ops::Range;
 use super::method_tables::SourceType;
 use super::program::{Program, read_bytes};
 use super::read_buffers::BUFFER_OFFSET;
-use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, read_word};
+use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, is_large_word, read_word};
 use crate::dump::memory_scan::{scan_ranges, scan_words};
 use crate::dump::modules::Modules;
 use crate::format::Mapping;
@@ -72,7 +72,38 @@ pub(super) fn find_generators(
             }
         }
     }
+    for state in find_bare_states(memory, mappings)? {
+        generators.entry(state.start).or_insert_with(|| Generator {
+            seed: read_bytes(memory, &state),
+            ..Generator::create_refusal(REFUSAL)
+        });
+    }
     Ok(generators.into_values().collect())
+}
+
+/// Finds each `rngSource` by its content. After inlining, no interface value has to point to one.
+fn find_bare_states(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Range<u64>>> {
+    /// A random word is small once in 2^16.
+    const MAX_SMALL_WORD_COUNT: usize = 6;
+    let mut states = Vec::new();
+    scan_words(memory, mappings, |address, [tap, feed]| {
+        if let Some(state) = locate_fibonacci_state(address, tap, feed)
+            && states.len() < MAX_GENERATOR_COUNT
+            && let Some(bytes) = read_bytes(memory, &state)
+        {
+            let words = (bytes.as_chunks().0.iter()).map(|word| u64::from_le_bytes(*word));
+            if words.filter(|word| !is_large_word(*word)).count() <= MAX_SMALL_WORD_COUNT {
+                states.push(state);
+            }
+        }
+    })?;
+    Ok(states)
+}
+
+/// The indexes `tap` and `feed` at `address` have a fixed distance.
+fn locate_fibonacci_state(address: u64, tap: u64, feed: u64) -> Option<Range<u64>> {
+    (tap < FIBONACCI_WORD_COUNT && feed == (tap + 334) % FIBONACCI_WORD_COUNT)
+        .then_some(address + 16..address + 16 + 8 * FIBONACCI_WORD_COUNT)
 }
 
 /// Such a `Rand` has its source under two interface types.
@@ -125,10 +156,7 @@ fn locate_state(
         SourceType::LockedFibonacci => {
             locate_state(memory, program, SourceType::Fibonacci, second_word)
         }
-        // The indexes have a fixed distance.
-        SourceType::Fibonacci => (first_word < FIBONACCI_WORD_COUNT
-            && second_word == (first_word + 334) % FIBONACCI_WORD_COUNT)
-            .then_some(pointer + 16..pointer + 16 + 8 * FIBONACCI_WORD_COUNT),
+        SourceType::Fibonacci => locate_fibonacci_state(pointer, first_word, second_word),
         // In the runtime's hash table, a method table is followed by another, which starts with a type.
         SourceType::Pcg => {
             (!program.constants.contains(&first_word)).then_some(pointer..pointer + 16)

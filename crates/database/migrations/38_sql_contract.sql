@@ -1,0 +1,1 @@
+-- Loads the changed routines of functions' SQL.

@@ -1,0 +1,12 @@
+-- The body of a DO block that lets a rollback undo setval. ALTER SEQUENCE gives a sequence a new
+-- file, which only a commit keeps, and blocks other sessions' nextval until then.
+DECLARE
+    sequence record;
+BEGIN
+    FOR sequence IN
+        SELECT seqrelid::regclass AS name, seqcache FROM pg_sequence JOIN pg_class ON oid = seqrelid
+        WHERE pg_has_role(relowner, 'USAGE') AND relpersistence <> 't' AND (:condition) ORDER BY oid
+    LOOP
+        EXECUTE format('ALTER SEQUENCE %s CACHE %s', sequence.name, sequence.seqcache);
+    END LOOP;
+END

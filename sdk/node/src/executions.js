@@ -1,0 +1,94 @@
+"use strict";
+// Tells which execution has started the running code.
+//
+// `AsyncLocalStorage` would attribute each callback of a pooled connection to the execution that
+// opened it. Here a socket belongs to its last writer instead.
+
+const { AsyncResource, createHook, executionAsyncResource } = require("node:async_hooks");
+const net = require("node:net");
+
+const OWNER = Symbol("clonesafe.execution");
+/** The owner of a resource that serves all executions. Its callbacks belong to the running one. */
+const SHARED = "";
+const SHARED_TYPES = new Set([
+  "HTTP2SESSION",
+  "HTTPINCOMINGMESSAGE",
+  "MESSAGEPORT",
+  "PIPESERVERWRAP",
+  "PIPEWRAP",
+  "TCPSERVERWRAP",
+  "TCPWRAP",
+  "TLSWRAP",
+  "UDPWRAP",
+  "WORKER",
+]);
+
+/** @typedef {{ [OWNER]?: string, handle?: { [OWNER]?: string } }} Resource */
+
+/** @type {string | undefined} */
+let latestExecutionId;
+
+/** Returns undefined in the runtime, and in work from initialization or a hook. */
+function getOwnerId() {
+  const resource = /** @type {Resource} */ (executionAsyncResource());
+  // An HTTP agent wraps the handle of a socket that it reuses.
+  const ownerId =
+    resource[OWNER] === SHARED ? (resource.handle?.[OWNER] ?? SHARED) : resource[OWNER];
+  return ownerId === SHARED ? latestExecutionId : ownerId;
+}
+
+/** Call this before the function's code is loaded. */
+function trackExecutions() {
+  createHook({
+    init(_id, type, _triggerId, /** @type {Resource} */ resource) {
+      resource[OWNER] = SHARED_TYPES.has(type) ? SHARED : getOwnerId();
+    },
+  }).enable();
+  interceptWrites("_write");
+  interceptWrites("_writev");
+}
+
+/** @param {string} methodName */
+function interceptWrites(methodName) {
+  const writeData = Reflect.get(net.Socket.prototype, methodName);
+  /**
+   * @this {{ _handle?: Resource }}
+   * @param {unknown[]} parameters
+   */
+  function writeAsOwner(...parameters) {
+    if (this._handle) this._handle[OWNER] = getOwnerId() ?? SHARED;
+    return writeData.apply(this, parameters);
+  }
+  Reflect.set(net.Socket.prototype, methodName, writeAsOwner);
+}
+
+/**
+ * Makes `executionId` the owner of `operation`, and of all work that it starts.
+ * @template T
+ * @param {string} executionId
+ * @param {() => T} operation
+ */
+function runInExecution(executionId, operation) {
+  latestExecutionId = executionId;
+  const resource = Object.assign(new AsyncResource("Execution"), { [OWNER]: executionId });
+  return resource.runInAsyncScope(operation);
+}
+
+function isOwnedByLatestExecution() {
+  return Boolean(latestExecutionId) && getOwnerId() === latestExecutionId;
+}
+
+/**
+ * Returns whether the work of an earlier execution has got the context of the latest one.
+ * @param {import("./types").Context} context
+ */
+function isContextOfLaterExecution({ awsRequestId }) {
+  return awsRequestId === latestExecutionId && (getOwnerId() ?? awsRequestId) !== awsRequestId;
+}
+
+module.exports = {
+  isContextOfLaterExecution,
+  isOwnedByLatestExecution,
+  runInExecution,
+  trackExecutions,
+};

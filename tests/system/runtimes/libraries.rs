@@ -1,0 +1,180 @@
+//! Generators of libraries and of the runtimes' own caches, in a branch that no probe reaches.
+
+use super::try_deploy_files;
+use crate::harness::{Cluster, find_repository_path};
+
+const CLONE_COUNT: usize = 4;
+const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
+
+async fn assert_rows_are_distinct(cluster: &Cluster, row_count: usize) {
+    let mut rows = (cluster.collect_clone_values("inline", "{}", CLONE_COUNT)).await;
+    assert_eq!(rows.len(), row_count, "{rows:?}");
+    rows.retain(|name, values| {
+        values.len()
+            != if name.starts_with("seeded") {
+                1
+            } else {
+                CLONE_COUNT
+            }
+    });
+    assert!(rows.is_empty(), "{rows:?}");
+}
+
+#[tokio::test]
+async fn node_libraries_are_distinct_also_in_a_preload() {
+    let package = r#"{"dependencies": {"bson-objectid": "2.0.4", "jsbn": "1.1.0", "jsrsasign": "11.1.5",
+        "nuid": "2.0.0", "seedrandom": "3.0.5", "sjcl": "1.0.8"}}"#;
+    let preload = "const { random } = Math;
+    const generateBytes = ({ SecureRandom }) => {
+        const bytes = new Array(16);
+        new SecureRandom().nextBytes(bytes);
+        return bytes;
+    };
+    const generators = {
+        random,
+        object_url: () => URL.createObjectURL(new Blob([])),
+        object_id: () => require('bson-objectid')().toHexString().slice(8, 14),
+        jsbn: () => generateBytes(require('jsbn')),
+        jsrsasign: () => generateBytes(require('jsrsasign')),
+        nuid: () => require('nuid').nuid.next(),
+        seedrandom: require('seedrandom')(),
+        seedrandom_time: require('seedrandom')(Date.now()),
+        seeded: require('seedrandom')(1),
+        seeded_state: require('seedrandom')(null, { state: require('seedrandom')(2, { state: true }).state() }),
+        sjcl: () => require('sjcl').random.randomWords(4, 10),
+    };
+    exports.generateValues = () =>
+        Object.fromEntries(Object.entries(generators).map(([name, generate]) => [name, `${generate()}`]));
+    exports.transferred = require('crypto').getRandomValues(new Uint8Array(256));
+    structuredClone(exports.transferred, { transfer: [exports.transferred.buffer] });
+    exports.generateValues();";
+    let source = "exports.handler = async () => require('./preload.js').generateValues();";
+    let settings = format!(
+        "runtime = 'node'\nhandler = 'index.handler'\nenv.NODE_OPTIONS = '-r ./preload.js'\n{SETTINGS}"
+    );
+    let files = [
+        ("package.json", package),
+        ("preload.js", preload),
+        ("index.js", source),
+    ];
+    let cluster = Cluster::start_default().await;
+    (try_deploy_files(&cluster, &settings, &files).await).assert_success();
+    assert_rows_are_distinct(&cluster, 11).await;
+}
+
+#[tokio::test]
+async fn node_pool_is_refused_behind_another_view() {
+    let cluster = Cluster::start_default().await;
+    for expression in [
+        "crypto.randomBytes(4096).subarray(16)",
+        "new BigUint64Array(crypto.randomBytes(4096).buffer)",
+        "crypto.randomFillSync(new ArrayBuffer(4096))",
+    ] {
+        let source = format!(
+            "const crypto = require('crypto'), pool = {expression}; exports.handler = async () => !pool;"
+        );
+        let settings = "runtime = 'node'\nhandler = 'index.handler'";
+        (try_deploy_files(&cluster, settings, &[("index.js", &source)]).await)
+            .assert_failure("initialization keeps 4096 random bytes");
+    }
+}
+
+#[tokio::test]
+async fn java_pid_hash_codes_and_libraries_are_distinct() {
+    let source = r#"import java.security.SecureRandom;
+    import java.util.*;
+    import org.bouncycastle.crypto.*;
+    import org.bouncycastle.crypto.prng.*;
+    public class Main {
+        final ProcessHandle process = ProcessHandle.current();
+        final SecureRandom x931 = new X931SecureRandomBuilder()
+            .build(new org.bouncycastle.crypto.engines.AESEngine(), new org.bouncycastle.crypto.params.KeyParameter(new byte[16]), false);
+        public Main() {
+            handleRequest();
+            if (System.getenv("USES_OBJECT_ID") != null) new org.bson.types.ObjectId();
+        }
+        public Map<String, String> handleRequest() {
+            return Map.of("pid", "" + process.pid(), "hash", "" + new Object().hashCode(), "x931", "" + x931.nextLong());
+        }
+    }"#;
+    // The class has only the name by which the library is recognized.
+    let object_id = "package org.bson.types; public class ObjectId { static final long TIME = System.nanoTime(); }";
+    let files = [("Main.java", source), ("ObjectId.java", object_id)];
+    let settings = format!(
+        "runtime = 'java'\nhandler = 'Main'\ninclude = ['*.java', '/usr/share/java/bcprov.jar']\n{SETTINGS}"
+    );
+    let cluster = Cluster::create_builder()
+        .set_host_count(1)
+        .start_cluster()
+        .await;
+    (try_deploy_files(&cluster, &settings, &files).await).assert_success();
+    assert_rows_are_distinct(&cluster, 3).await;
+    let settings = format!("{settings}\nenv.USES_OBJECT_ID = '1'");
+    (try_deploy_files(&cluster, &settings, &files).await)
+        .assert_failure("has used org.bson.types.ObjectId");
+}
+
+/// The module has only the name by which the library is recognized.
+#[tokio::test]
+async fn go_local_source_and_id_library_are_refused() {
+    let cluster = Cluster::start_default().await;
+    let compiler = find_repository_path(".tools/go/bin/go");
+    let settings = format!(
+        "build = ['env', 'CGO_ENABLED=0', {compiler:?}, 'build', '-buildvcs=false', '-ldflags=-s -w', '-o', 'program', './main']
+        command = ['./program']\n{SETTINGS}"
+    );
+    for (value, expected) in [
+        ("source.Int63()", "not in a package-level variable"),
+        ("xid.NewWithTime()", "can call `rs/xid.NewWithTime`"),
+    ] {
+        let seed = if value.starts_with("xid") {
+            "1"
+        } else {
+            "time.Now().UnixNano()"
+        };
+        let source = format!(
+            r#"package main
+            import ("math/rand"; "net/http"; "os"; "time"; "github.com/rs/xid")
+            const _ = xid.Length + time.Second
+            func main() {{
+                source := rand.NewSource({seed})
+                for {{
+                    http.Get("http://" + os.Getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/next")
+                    println(source.Int63(), {value})
+                }}
+            }}"#
+        );
+        let library = "package xid\nconst Length = 12\nvar count int\nfunc NewWithTime() int { count++; return count }";
+        let module = "module github.com/rs/xid\ngo 1.22";
+        let files = [
+            ("main/main.go", &*source),
+            ("xid.go", library),
+            ("go.mod", module),
+        ];
+        (try_deploy_files(&cluster, &settings, &files).await).assert_failure(expected);
+    }
+}
+
+#[tokio::test]
+async fn unexported_runtime_and_deleted_go_library_are_refused() {
+    let cluster = Cluster::start_default().await;
+    let settings = "runtime = 'python'\nhandler = 'app.handler'\nbuild = ['cc', '-shared', '-o', 'plugin.so', 'plugin.c']";
+    for (definition, statement, expected) in [
+        (
+            "static void lua_newstate(void) {}",
+            "",
+            "contains the Lua runtime",
+        ),
+        (
+            r#"_Alignas(16) char info[32] = "\377 Go buildinf:\10";"#,
+            "os.remove(path)",
+            "contains the Go runtime",
+        ),
+    ] {
+        let source = format!(
+            "import ctypes, os, shutil\nctypes.CDLL(path := shutil.copy('plugin.so', '/tmp'))\n{statement}\nhandler = print"
+        );
+        let files = [("app.py", &*source), ("plugin.c", definition)];
+        (try_deploy_files(&cluster, settings, &files).await).assert_failure(expected);
+    }
+}
