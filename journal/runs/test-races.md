@@ -82,3 +82,9 @@ and a worker must be killed with one more, where the test had used 2,400 and 100
 `primary_with_orphaned_pages_skips_their_numbers_and_copies_its_successor` failed once in the whole suite: the primary skipped no file numbers. The test had
 stopped only the WAL writer, so another backend's commit could flush the index build, which then left no orphan. That cause is inferred. The test now stops every other
 process of the member. Its assertions are unchanged, and it passed 20 concurrent runs.
+
+## Expiry needs two passes
+
+The negative control `expire_by_wall_clock` passed once in the whole suite, although its fault should have expired a request ID. A key expires in a pass after the one that closes its epoch.
+The test waited for two ticks, which include one pass at most, and none if the second ledger node adds them while the first one's pass waits for the disk. That cause is inferred from the code.
+The test now waits three times for two ticks and for the lock that a pass holds. Its assertions are unchanged, and they see more passes.

@@ -66,7 +66,13 @@ async fn clock_jumps_and_a_failover_expire_nothing_early() {
         items.push(item);
     }
     let assert_all_replay = async |sql: &Sql| {
-        wait_for_expiry_pass(sql).await;
+        // A key expires only in a pass after the one that has closed its epoch, in a later tick.
+        for _ in 0..3 {
+            wait_for_expiry_pass(sql).await;
+            // One node can add both ticks while the other's pass is still running.
+            let lock = "SELECT pg_advisory_xact_lock(hashtext('clonesafe.retention'), 0)";
+            sql.execute_script(lock).await;
+        }
         let replay_count = count_replays(&services, &items).await;
         assert_eq!(replay_count, items.len(), "request ID expired early");
     };
