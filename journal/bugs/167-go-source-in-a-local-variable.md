@@ -6,6 +6,6 @@
 
 **Fix.** The checkpoint also finds the state by its two indexes and its 607 random words, and refuses one that varies between initializations and that no package-level variable holds.
 
-**Test.** `runtimes::libraries::go_local_source_and_id_library_are_refused`. **Cost.** One more scan of a Go image at deploy.
+**Test.** `runtimes::go::local_and_discarded_sources_are_reseeded`. **Cost.** One more scan of a Go image at deploy.
 
-The fix's tester found that a time-seeded source which initialization has discarded is refused too, because its memory equals that of a live one. That stays: `reseeds_itself` overrides it, and repeated IDs are worse.
+The fix's tester found that a time-seeded source which initialization has discarded is refused too, because its memory equals that of a live one. Both are [now reseeded](275-go-discarded-source.md).

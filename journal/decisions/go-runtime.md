@@ -20,7 +20,7 @@ collection: 170 ms of CPU and 29 MiB, against 1.8 MiB. Go has no at-fork handler
 A ChaCha8 state proves itself: its 256 bytes of output follow from its key. So it can be overwritten wherever it is. The second initialization tells which seeds are constant.
 
 The other sources can hold any bytes. They are found through interface values whose method table names their type. Such a value can be garbage, and point to
-memory that has been reused. Go's mark bits would tell, but their layout changes between releases. So only what a package-level variable refers to is overwritten, and the rest is refused.
+memory that has been reused. Go's mark bits would tell, but their layout changes between releases. So only what a package-level variable refers to is overwritten, or a source of `rand.NewSource` whose [content proves it](../bugs/275-go-discarded-source.md). The rest is refused.
 
 The first version missed two kinds, which repeated silently. It knew only the linker's table for `rand.Source`, so a source under `rand.Source64`, another interface or `any` was not found.
 That table now only identifies the type. And the top-level `rand.Read` buffers up to six bytes in a `Rand` whose source has no state, which is now overwritten too.

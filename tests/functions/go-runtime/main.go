@@ -41,6 +41,11 @@ var (
 	nestedRand = map[int]*legacyrand.Rand{0: legacyrand.New(storedSource)}
 )
 
+var (
+	discardedValue int64
+	fieldRand      = map[int]*legacyrand.Rand{}
+)
+
 type customSource struct{ legacyrand.Source }
 
 func (customSource) Int63() int64 { return rand.Int64() }
@@ -118,11 +123,23 @@ func main() {
 		return headers, body
 	}
 
+	localSource := legacyrand.NewSource(1)
 	switch os.Getenv("SOURCE") {
 	case "global":
 		legacyrand.Seed(time.Now().UnixNano())
-	case "nested":
+	case "local":
+		for range 100 {
+			discardedValue += legacyrand.NewSource(time.Now().UnixNano()).Int63()
+			discardedValue += legacyrand.New(legacyrand.NewSource(time.Now().UnixNano())).Int63n(10)
+		}
+		localSource.Seed(time.Now().UnixNano())
+		fieldRand[0] = legacyrand.New(legacyrand.NewSource(time.Now().UnixNano()))
+		fieldRand[0].Perm(2000)
+	case "nested-busy":
 		constantSources[0].Seed(time.Now().UnixNano())
+		for range 2_000_000 {
+			constantSources[0].Uint64()
+		}
 	case "pcg-pointer":
 		pcgPointer = rand.NewPCG(uint64(time.Now().UnixNano()), 0)
 	case "pcg-value":
@@ -146,6 +163,10 @@ func main() {
 		if string(payload) == `"generate"` {
 			values := generateValues(generateOnImageThread)
 			values["seeded"] += generatePcgValues()
+			if fieldRand[0] != nil {
+				values["local_source"] = fmt.Sprint(localSource.Int63())
+				values["field_rand"] = fmt.Sprint(fieldRand[0].Int63())
+			}
 			result = values
 		} else if string(payload) == `"count"` {
 			time.Sleep(200 * time.Millisecond)

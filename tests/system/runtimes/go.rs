@@ -82,12 +82,19 @@ async fn clones_of_an_unprepared_runtime_repeat_and_collect() {
 }
 
 #[tokio::test]
-async fn seeded_global_source_is_reseeded_and_one_in_a_structure_is_refused() {
+async fn seeded_source_is_reseeded_in_any_variable_or_else_refused() {
     let cluster = Cluster::start_default().await;
-    (try_deploy_program(&cluster, &["--env=SOURCE=nested"]).await)
+    (try_deploy_program(&cluster, &["--env=SOURCE=nested-busy"]).await)
         .assert_failure("not in a package-level variable");
     (try_deploy_program(&cluster, &["--env=SOURCE=global"]).await).assert_success();
     assert_eq!(find_repeating_rows(&cluster, CLONE_COUNT).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn local_and_discarded_sources_are_reseeded() {
+    let cluster = Cluster::start_default().await;
+    (try_deploy_program(&cluster, &["--env=SOURCE=local"]).await).assert_success();
+    assert_eq!(find_repeating_rows(&cluster, 20).await, [""; 0]);
 }
 
 #[tokio::test]

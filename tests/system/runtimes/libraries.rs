@@ -1,7 +1,7 @@
 //! Generators of libraries and of the runtimes' own caches, in a branch that no probe reaches.
 
 use super::try_deploy_files;
-use crate::harness::{Cluster, find_repository_path};
+use crate::harness::{Cluster, CommandOutput, find_repository_path};
 
 const CLONE_COUNT: usize = 4;
 const SETTINGS: &str = "max_invocations_per_worker = 1\nclone_check.enabled = false";
@@ -97,7 +97,7 @@ async fn java_pid_hash_codes_and_libraries_are_distinct() {
             return Map.of("pid", "" + process.pid(), "hash", "" + new Object().hashCode(), "x931", "" + x931.nextLong());
         }
     }"#;
-    // The class has only the name by which the library is recognized.
+    // This version of the library has unknown fields.
     let object_id = "package org.bson.types; public class ObjectId { static final long TIME = System.nanoTime(); }";
     let files = [("Main.java", source), ("ObjectId.java", object_id)];
     let settings = format!(
@@ -114,44 +114,117 @@ async fn java_pid_hash_codes_and_libraries_are_distinct() {
         .assert_failure("has used org.bson.types.ObjectId");
 }
 
-/// The module has only the name by which the library is recognized.
-#[tokio::test]
-async fn go_local_source_and_id_library_are_refused() {
-    let cluster = Cluster::start_default().await;
+/// Deploys a program whose responses have the value of `expression`. `library` is the source of `module_path`.
+async fn try_deploy_go_program(
+    cluster: &Cluster,
+    [module_path, library]: [&str; 2],
+    [statement, expression]: [&str; 2],
+) -> CommandOutput {
     let compiler = find_repository_path(".tools/go/bin/go");
     let settings = format!(
         "build = ['env', 'CGO_ENABLED=0', {compiler:?}, 'build', '-buildvcs=false', '-ldflags=-s -w', '-o', 'program', './main']
         command = ['./program']\n{SETTINGS}"
     );
-    for (value, expected) in [
-        ("source.Int63()", "not in a package-level variable"),
-        ("xid.NewWithTime()", "can call `rs/xid.NewWithTime`"),
+    let source = format!(
+        r#"package main
+        import ("fmt"; "net/http"; "os"; "strings"; library "{module_path}")
+        func main() {{
+            {statement}
+            url := "http://" + os.Getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/"
+            for {{
+                request, _ := http.Get(url + "next")
+                body := strings.NewReader(fmt.Sprintf(`{{"value": "%v"}}`, {expression}))
+                http.Post(url + request.Header.Get("Lambda-Runtime-Aws-Request-Id") + "/response", "", body)
+            }}
+        }}"#
+    );
+    let module = format!("module {module_path}\ngo 1.22");
+    let files = [
+        ("main/main.go", &*source),
+        ("library.go", library),
+        ("go.mod", &module),
+    ];
+    try_deploy_files(cluster, &settings, &files).await
+}
+
+/// The module has only the name by which the library is recognized.
+#[tokio::test]
+async fn go_id_library_is_refused() {
+    let cluster = Cluster::start_default().await;
+    let library = "package xid\nvar count int\nfunc NewWithTime() int { count++; return count }";
+    let code = ["", "library.NewWithTime()"];
+    (try_deploy_go_program(&cluster, ["github.com/rs/xid", library], code).await)
+        .assert_failure("can call `rs/xid.NewWithTime`");
+}
+
+/// The module has only the names and the layout by which the library is recognized.
+#[tokio::test]
+async fn go_uuid_node_is_reseeded_or_else_refused() {
+    let library = r#"package uuid
+    import ("crypto/rand"; "sync"; "time")
+    type Gen struct {
+        onces [2]sync.Once
+        mutex sync.Mutex
+        reader any
+        functions [2]func()
+        lastTime uint64
+        state [8]byte
+    }
+    func defaultHWAddrFunc() {}
+    func NewGen() *Gen { return &Gen{functions: [2]func(){nil, defaultHWAddrFunc}} }
+    var DefaultGenerator any = NewGen()
+    var Others = map[int]*Gen{0: NewGen()}
+    func (generator *Gen) NewV1() [8]byte {
+        generator.onces[0].Do(func() { rand.Read(generator.state[:]); generator.state[2] |= 1 })
+        generator.lastTime = 122192928000000000 + uint64(time.Now().UnixNano() / 100)
+        return generator.state
+    }"#;
+    let cluster = Cluster::start_default().await;
+    let module = ["github.com/gofrs/uuid/v5", library];
+    let call = "library.DefaultGenerator.(*library.Gen).NewV1()";
+    (try_deploy_go_program(&cluster, module, [call; 2]).await).assert_success();
+    assert_rows_are_distinct(&cluster, 1).await;
+    (try_deploy_go_program(&cluster, module, ["library.Others[0].NewV1()"; 2]).await)
+        .assert_failure("a `Gen` of gofrs/uuid");
+}
+
+/// Each class has only the fields by which a version of the library is recognized.
+#[tokio::test]
+async fn java_object_ids_are_distinct_also_from_compiled_code() {
+    let source = r#"import java.util.Map;
+    import org.bson.types.ObjectId;
+    public class Main {
+        public Main() {
+            for (int index = 0; index < 100_000; index++) handleRequest();
+        }
+        public Map<String, String> handleRequest() {
+            return Map.of("node", "" + ObjectId.getNodeId(), "counter", "" + ObjectId.getCounter());
+        }
+    }"#;
+    let cluster = Cluster::create_builder().set_host_count(1);
+    let cluster = cluster.start_cluster().await;
+    let settings = format!("runtime = 'java'\nhandler = 'Main'\n{SETTINGS}");
+    for (fields, node_id) in [
+        (
+            "int RANDOM_VALUE1 = (int) TIME & 0xffffff; static final short RANDOM_VALUE2 = (short) TIME",
+            "(long) RANDOM_VALUE1 << 16 ^ RANDOM_VALUE2",
+        ),
+        ("long RANDOM_VALUE = TIME << 24", "RANDOM_VALUE"),
     ] {
-        let seed = if value.starts_with("xid") {
-            "1"
-        } else {
-            "time.Now().UnixNano()"
-        };
-        let source = format!(
-            r#"package main
-            import ("math/rand"; "net/http"; "os"; "time"; "github.com/rs/xid")
-            const _ = xid.Length + time.Second
-            func main() {{
-                source := rand.NewSource({seed})
-                for {{
-                    http.Get("http://" + os.Getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/next")
-                    println(source.Int63(), {value})
-                }}
-            }}"#
+        let object_id = format!(
+            "package org.bson.types;
+            import java.util.concurrent.atomic.AtomicInteger;
+            public class ObjectId {{
+                static final long TIME = System.nanoTime();
+                static final {fields};
+                static final AtomicInteger NEXT_COUNTER = new AtomicInteger();
+                public static long getNodeId() {{ return {node_id}; }}
+                public static long getCounter() {{ return NEXT_COUNTER.get(); }}
+            }}"
         );
-        let library = "package xid\nconst Length = 12\nvar count int\nfunc NewWithTime() int { count++; return count }";
-        let module = "module github.com/rs/xid\ngo 1.22";
-        let files = [
-            ("main/main.go", &*source),
-            ("xid.go", library),
-            ("go.mod", module),
-        ];
-        (try_deploy_files(&cluster, &settings, &files).await).assert_failure(expected);
+        let files = [("Main.java", source), ("ObjectId.java", &object_id)];
+        (try_deploy_files(&cluster, &settings, &files).await).assert_success();
+        assert_rows_are_distinct(&cluster, 2).await;
     }
 }
 

@@ -35,6 +35,9 @@ const FLAGS: &[&str] = &[
     "GuaranteedSafepointInterval=0",
     // The interpreter checks a method's threshold after every 2^4 calls.
     "Tier0InvokeNotifyFreqLog=4",
+    // Compiled code would have a copy of the constants that `ObjectIds.java` replaces.
+    "CompileCommand=quiet",
+    "CompileCommand=exclude,org/bson/types/ObjectId.*",
 ];
 
 /// Returns the content of the file for `-XX:Flags`.

@@ -9,20 +9,19 @@ import java.util.List;
 
 /** The values from which libraries make IDs and seeds: the PID, identity hash codes and static node IDs. */
 final class ProcessIdentity {
-    /** Each keeps a node ID or a start time in a static final field, which compiled code has copied. */
-    private static final List<String> REFUSED_CLASS_NAMES =
-            List.of("org.bson.types.ObjectId", "org.hibernate.id.AbstractUUIDGenerator");
+    /** Each keeps a node ID or a start time in a static final field. Only {@link ObjectIds} replaces one. */
+    private static final List<String> ID_CLASS_NAMES =
+            List.of(ObjectIds.CLASS_NAME, "org.hibernate.id.AbstractUUIDGenerator");
 
     /** HotSpot's {@code Thread} has the four words of its xorshift generator within this many bytes. */
     private static final int MAX_STATE_OFFSET = 1280;
 
     private static final int HASH_STATE_LENGTH = 16;
 
-    private final Class<?> unsafeType = Class.forName("jdk.internal.misc.Unsafe");
-    private final Object unsafe = findField(unsafeType, "theUnsafe").get(null);
-    private final Method getInt = findUnsafeMethod("getInt", long.class);
-    private final Method putInt = findUnsafeMethod("putInt", long.class, int.class);
-    private final Method shouldBeInitialized = findUnsafeMethod("shouldBeInitialized", Class.class);
+    private final Object unsafe = findField(Class.forName("jdk.internal.misc.Unsafe"), "theUnsafe").get(null);
+    private final Method getInt = findUnsafeMethod(unsafe, "getInt", long.class);
+    private final Method putInt = findUnsafeMethod(unsafe, "putInt", long.class, int.class);
+    private final Method shouldBeInitialized = findUnsafeMethod(unsafe, "shouldBeInitialized", Class.class);
     private final Field nativeThreadField = findField(Thread.class, "eetop");
     private final ProcessHandle process = ProcessHandle.current();
     private final Field pidField = findField(process.getClass(), "pid");
@@ -33,11 +32,22 @@ final class ProcessIdentity {
 
     private long[] hashStateAddresses = {};
 
+    /** Null unless the function has a known version of that class. */
+    private ObjectIds objectIds;
+
+    private boolean hasObjectIdState;
+
     /** Loads all classes that the other methods use, because a suspended thread may hold a loader's lock. */
     ProcessIdentity() throws ReflectiveOperationException {
-        for (String name : REFUSED_CLASS_NAMES) {
+        for (String name : ID_CLASS_NAMES) {
             try {
-                refusedClasses.add(Class.forName(name, false, ProcessIdentity.class.getClassLoader()));
+                Class<?> type = Class.forName(name, false, ProcessIdentity.class.getClassLoader());
+                ObjectIds candidate = name.equals(ObjectIds.CLASS_NAME) ? new ObjectIds(type, unsafe) : null;
+                if (candidate != null && candidate.hasKnownLayout()) {
+                    objectIds = candidate;
+                } else {
+                    refusedClasses.add(type);
+                }
             } catch (ClassNotFoundException | LinkageError expected) {
                 // The function cannot have initialized a class that it cannot load.
             }
@@ -48,6 +58,9 @@ final class ProcessIdentity {
         for (int index = 0; index < 20; index++) {
             reseedHashCodes();
             shouldBeInitialized.invoke(unsafe, Object.class);
+            if (objectIds != null) {
+                objectIds.warmUp();
+            }
         }
     }
 
@@ -59,6 +72,7 @@ final class ProcessIdentity {
                         + "repeat in other workers; first use it, and the clients that do, in an after-restore hook");
             }
         }
+        hasObjectIdState = objectIds != null && !(boolean) shouldBeInitialized.invoke(unsafe, objectIds.type);
         List<Thread> threads = new ArrayList<>(otherThreads);
         threads.add(Thread.currentThread());
         hashStateAddresses = new long[hashStateOffset < 0 ? 0 : threads.size()];
@@ -74,6 +88,9 @@ final class ProcessIdentity {
             pidField.setLong(process, GenerationPage.readProcessId());
         }
         reseedHashCodes();
+        if (hasObjectIdState) {
+            objectIds.reseedState();
+        }
     }
 
     private void reseedHashCodes() throws ReflectiveOperationException {
@@ -110,8 +127,9 @@ final class ProcessIdentity {
         return -1;
     }
 
-    private Method findUnsafeMethod(String name, Class<?>... parameterTypes) throws NoSuchMethodException {
-        Method method = unsafeType.getDeclaredMethod(name, parameterTypes);
+    static Method findUnsafeMethod(Object unsafe, String name, Class<?>... parameterTypes)
+            throws NoSuchMethodException {
+        Method method = unsafe.getClass().getDeclaredMethod(name, parameterTypes);
         Jvm.makeAccessible(method);
         return method;
     }

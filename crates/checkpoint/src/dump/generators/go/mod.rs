@@ -1,12 +1,14 @@
 //! Go's generators. Its runtime has no at-fork handler and no call that reseeds.
 
 mod chacha8;
+mod fibonacci;
 mod id_libraries;
 mod method_tables;
 mod pcg_variables;
 mod program;
 mod read_buffers;
 mod sources;
+mod uuid_nodes;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -51,6 +53,7 @@ pub(super) fn find_generators(
     let mut refusals = BTreeMap::new();
     for program in &programs {
         generators.extend(id_libraries::find_refusals(memory, program));
+        generators.extend(uuid_nodes::find_generators(memory, mappings, program)?);
         let tables = find_source_tables(memory, modules, mappings, program)?;
         generators.extend(sources::find_generators(
             memory, modules, mappings, program, &tables,

@@ -37,6 +37,8 @@ pub(super) struct Program {
     pub code: Range<u64>,
     /// The code and the constants, among them the method tables.
     pub constants: Range<u64>,
+    /// The package-level variables that have an initial value and no pointer.
+    pub scalar_variables: Range<u64>,
     /// The package-level variables that have pointers, with and without an initial value.
     pub pointer_variables: [Range<u64>; 2],
 }
@@ -57,6 +59,7 @@ impl Program {
                     function_count: words[17],
                     code: words[22]..words[23],
                     constants: modules.get_first_area(module).start..words[24],
+                    scalar_variables: align_range(words[24], words[25]),
                     pointer_variables: [26, 28]
                         .map(|index| align_range(words[index], words[index + 1])),
                 });

@@ -2,13 +2,14 @@
 //!
 //! Any bytes can be such a state, so they are found by the interface values that point to them. A
 //! value in freed memory can point to other data. A source is therefore overwritten only if a
-//! package-level variable keeps it alive, and otherwise refused.
+//! package-level variable keeps it alive or its content proves its type, and otherwise refused.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 
+use super::fibonacci::{self, Integrity};
 use super::method_tables::SourceType;
 use super::program::{Program, read_bytes};
 use super::read_buffers::BUFFER_OFFSET;
@@ -19,8 +20,6 @@ use crate::format::Mapping;
 
 const REFUSAL: &str = "initialization has seeded a Go `rand.Rand` that is not in a package-level \
     variable. Store it in one, or use the top-level functions of math/rand";
-/// `rngSource` has two indexes and then this many words.
-const FIBONACCI_WORD_COUNT: u64 = 607;
 
 struct Source {
     pointer: u64,
@@ -72,11 +71,22 @@ pub(super) fn find_generators(
             }
         }
     }
+    let masks = fibonacci::find_masks(memory, program)?;
     for state in find_bare_states(memory, mappings)? {
-        generators.entry(state.start).or_insert_with(|| Generator {
+        let generator = generators.entry(state.start).or_insert_with(|| Generator {
             seed: read_bytes(memory, &state),
             ..Generator::create_refusal(REFUSAL)
         });
+        if let (Some(_), Some(masks)) = (&generator.refusal, &masks) {
+            match fibonacci::check_integrity(memory, &state, masks) {
+                Integrity::Intact => {
+                    generator.refusal = None;
+                    generator.state_ranges.push(state);
+                }
+                Integrity::Damaged => generator.refusal = None,
+                Integrity::Unknown => {}
+            }
+        }
     }
     Ok(generators.into_values().collect())
 }
@@ -87,23 +97,15 @@ fn find_bare_states(memory: &File, mappings: &[Mapping]) -> io::Result<Vec<Range
     const MAX_SMALL_WORD_COUNT: usize = 6;
     let mut states = Vec::new();
     scan_words(memory, mappings, |address, [tap, feed]| {
-        if let Some(state) = locate_fibonacci_state(address, tap, feed)
+        if let Some(state) = fibonacci::locate_state(address, tap, feed)
             && states.len() < MAX_GENERATOR_COUNT
-            && let Some(bytes) = read_bytes(memory, &state)
+            && let Some(words) = fibonacci::read_words(memory, state.start)
+            && words.iter().filter(|word| !is_large_word(**word)).count() <= MAX_SMALL_WORD_COUNT
         {
-            let words = (bytes.as_chunks().0.iter()).map(|word| u64::from_le_bytes(*word));
-            if words.filter(|word| !is_large_word(*word)).count() <= MAX_SMALL_WORD_COUNT {
-                states.push(state);
-            }
+            states.push(state);
         }
     })?;
     Ok(states)
-}
-
-/// The indexes `tap` and `feed` at `address` have a fixed distance.
-fn locate_fibonacci_state(address: u64, tap: u64, feed: u64) -> Option<Range<u64>> {
-    (tap < FIBONACCI_WORD_COUNT && feed == (tap + 334) % FIBONACCI_WORD_COUNT)
-        .then_some(address + 16..address + 16 + 8 * FIBONACCI_WORD_COUNT)
 }
 
 /// Such a `Rand` has its source under two interface types.
@@ -156,7 +158,7 @@ fn locate_state(
         SourceType::LockedFibonacci => {
             locate_state(memory, program, SourceType::Fibonacci, second_word)
         }
-        SourceType::Fibonacci => locate_fibonacci_state(pointer, first_word, second_word),
+        SourceType::Fibonacci => fibonacci::locate_state(pointer, first_word, second_word),
         // In the runtime's hash table, a method table is followed by another, which starts with a type.
         SourceType::Pcg => {
             (!program.constants.contains(&first_word)).then_some(pointer..pointer + 16)
