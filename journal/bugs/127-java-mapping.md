@@ -8,7 +8,7 @@ private fields and no getter was acknowledged and stored as `{}`.
 **Cause.** `BeanClass` kept the last overload in reflection's order, listed only public methods, and accepted a class without any property.
 
 **Fix.** `BeanMembers` applies Jackson's rules: setters of any visibility, and among overloads the subclass's, then a primitive, then `String`. A remaining
-conflict is an error when the property is used. So are a class with fields and no property, and a Jackson annotation that would change the mapping.
+conflict is an error when the property is used. So are a class with fields and no property, and a Jackson annotation [without which a value would be lost](279-jackson-annotations.md).
 The comparison with Jackson also corrected getters of collections, a record's further getters, transient fields, enum keys, `char[]`, and a number that a `String` receives.
 
 **Rejected.** Refusing a conflict at deploy: a class that is only written may have any setters.

@@ -3,14 +3,14 @@ package clonesafe;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +39,7 @@ final class BeanClass {
     /** Whether an instance has data. Without a property, its mapping would lose all of it. */
     private final boolean hasState;
 
-    /** Null if the class has no unsupported annotation. */
-    private final String annotationError;
+    private final JacksonAnnotations annotations;
 
     private volatile Constructor<?> constructor;
 
@@ -54,28 +53,19 @@ final class BeanClass {
                 readers.put(component.getName(), component.getAccessor());
             }
         }
-        if (!type.isEnum()) {
-            members.getters.forEach((name, getters) -> readers.putIfAbsent(name, getters.get(0)));
-        }
-        if (!type.isRecord() && !type.isEnum()) {
+        members.getters.forEach((name, getters) -> readers.putIfAbsent(name, getters.get(0)));
+        if (!type.isRecord()) {
             addWritableProperties();
         }
         hasState = type.isSynthetic()
                 || members.fields.values().stream()
                         .anyMatch(field -> !field.isSynthetic() && !Modifier.isTransient(field.getModifiers()));
-        Map<Member, String> propertyNames = new HashMap<>();
+        Set<String> propertyNames = new HashSet<>();
         for (Map<String, AccessibleObject> accessors : List.of(readers, writers)) {
-            accessors.forEach((name, accessor) -> {
-                accessor.trySetAccessible();
-                propertyNames.put((Member) accessor, name);
-            });
+            accessors.values().forEach(AccessibleObject::trySetAccessible);
+            propertyNames.addAll(accessors.keySet());
         }
-        members.fields.forEach((name, field) -> {
-            if (readers.containsKey(name)) {
-                propertyNames.put(field, name);
-            }
-        });
-        annotationError = JacksonAnnotations.describeUnsupported(type, propertyNames);
+        annotations = new JacksonAnnotations(type, propertyNames, readers.keySet());
     }
 
     /** Returns false for the JDK's classes, whose getters are not their data. */
@@ -87,16 +77,7 @@ final class BeanClass {
         if (!isBean(type)) {
             throw new IllegalArgumentException(type.getName() + " has no JSON form");
         }
-        checkAnnotations(type);
         return CACHE.get(type);
-    }
-
-    /** {@code type} is a bean class or an enum. */
-    static void checkAnnotations(Class<?> type) {
-        String error = CACHE.get(type).annotationError;
-        if (error != null) {
-            throw new IllegalArgumentException(error);
-        }
     }
 
     /** Inspects each bean class that a value of {@code type} can contain. No initializer runs. */
@@ -106,7 +87,7 @@ final class BeanClass {
         }
         if (type.elementType() != null) {
             inspectType(type.elementType(), visited);
-        } else if ((isBean(type.rawClass()) || type.rawClass().isEnum()) && visited.add(type.rawClass())) {
+        } else if (isBean(type.rawClass()) && visited.add(type.rawClass())) {
             for (AccessibleObject reader : CACHE.get(type.rawClass()).readers.values()) {
                 Type property = reader instanceof Field field
                         ? field.getGenericType()
@@ -159,6 +140,7 @@ final class BeanClass {
             throw new IllegalArgumentException(
                     beanType.getName() + " has no JSON form, because it has no getter and no public field");
         }
+        annotations.checkOutput();
         Map<String, Object> properties = new LinkedHashMap<>();
         for (Map.Entry<String, AccessibleObject> entry : readers.entrySet()) {
             AccessibleObject reader = entry.getValue();
@@ -181,6 +163,9 @@ final class BeanClass {
             throw new IllegalArgumentException(
                     beanType.getName() + " cannot be mapped from JSON, because it has no setter and no public field");
         }
+        for (Object name : values.keySet()) {
+            annotations.checkInputMember((String) name);
+        }
         if (constructor == null) {
             constructor = findConstructor(type.rawClass());
         }
@@ -191,6 +176,8 @@ final class BeanClass {
             arguments[index] = JsonBinder.bindValue(values.get(name), componentType, name);
         }
         Object bean = constructor.newInstance(arguments);
+        // Such a getter's result can depend on the other properties.
+        Map<String, Method> containerGetters = new TreeMap<>();
         for (Map.Entry<?, ?> member : values.entrySet()) {
             String name = (String) member.getKey();
             AccessibleObject writer = writers.get(name);
@@ -198,21 +185,38 @@ final class BeanClass {
                 JsonType fieldType = type.resolveType(field.getGenericType());
                 field.set(bean, JsonBinder.bindValue(member.getValue(), fieldType, name));
             } else if (writer instanceof Method getter && getter.getParameterCount() == 0) {
-                JsonType containerType = type.resolveType(getter.getGenericReturnType());
-                addElements(getter.invoke(bean), JsonBinder.bindValue(member.getValue(), containerType, name), name);
+                containerGetters.put(name, getter);
             } else if (writer instanceof Method setter) {
                 refuseConflict(name, members.setters.get(name));
                 JsonType parameterType = type.resolveType(setter.getGenericParameterTypes()[0]);
                 setter.invoke(bean, JsonBinder.bindValue(member.getValue(), parameterType, name));
             }
         }
+        for (Map.Entry<String, Method> entry : containerGetters.entrySet()) {
+            String name = entry.getKey();
+            JsonType containerType = type.resolveType(entry.getValue().getGenericReturnType());
+            Object elements = JsonBinder.bindValue(values.get(name), containerType, name);
+            addElements(entry.getValue().invoke(bean), elements, name);
+        }
         return bean;
+    }
+
+    private static boolean isEmpty(Object container) {
+        return container == null
+                || (container instanceof Map<?, ?> entries ? entries.isEmpty() : ((Collection<?>) container).isEmpty());
     }
 
     @SuppressWarnings("unchecked")
     private void addElements(Object container, Object elements, String name) {
-        if (elements == null) {
+        if (isEmpty(elements)) {
             return;
+        } else if (!isEmpty(container)) {
+            if (container.equals(elements)
+                    || Arrays.equals(JsonWriter.encodeValue(container), JsonWriter.encodeValue(elements))) {
+                return;
+            }
+            throw new IllegalArgumentException(
+                    beanType.getName() + " has no setter for " + name + ", and its getter returns other elements");
         }
         try {
             if (elements instanceof Map<?, ?> entries) {

@@ -72,8 +72,14 @@ final class BeanMembers {
         }
     }
 
-    /** Returns the candidate that takes precedence over all others, or else {@code candidates}. */
-    private static List<Method> resolveConflict(List<Method> candidates) {
+    /**
+     * Returns the candidate that takes precedence over all others, or else those that conflict. Unlike in Jackson, a
+     * public overload hides the others, which are the class's own conversions.
+     */
+    private static List<Method> resolveConflict(List<Method> overloads) {
+        List<Method> publicOverloads =
+                overloads.stream().filter(method -> Modifier.isPublic(method.getModifiers())).toList();
+        List<Method> candidates = publicOverloads.isEmpty() ? overloads : publicOverloads;
         for (Method candidate : candidates) {
             if (candidates.stream().allMatch(other -> other == candidate || hasPrecedence(candidate, other))) {
                 return List.of(candidate);

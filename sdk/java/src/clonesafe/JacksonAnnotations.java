@@ -3,38 +3,125 @@ package clonesafe;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
-/** Finds Jackson's annotations. The SDK does not apply them, so it refuses those that change a value or a name. */
+/**
+ * Jackson's annotations of a class. As in Lambda, the SDK does not apply them, and a function may have them for its own
+ * mapper. They are an error only where the SDK would drop a value that Jackson maps.
+ */
 final class JacksonAnnotations {
     private static final String PACKAGE_PREFIX = "com.fasterxml.jackson.";
-    private static final Set<String> NEUTRAL_NAMES =
-            Set.of("JsonClassDescription", "JsonInclude", "JsonPropertyDescription", "JsonPropertyOrder");
+    private static final Set<String> NAMING_ANNOTATIONS = Set.of("JsonAlias", "JsonProperty", "JsonSetter");
+    private static final Set<String> WILDCARD_ANNOTATIONS = Set.of("JsonAnySetter", "JsonUnwrapped");
+    private static final Set<String> EXPOSING_ANNOTATIONS =
+            Set.of("JsonAnyGetter", "JsonGetter", "JsonProperty", "JsonUnwrapped");
 
-    private JacksonAnnotations() {}
+    private final Collection<String> propertyNames;
 
-    /**
-     * Returns an error message, or null if {@code type} has the same mapping without its annotations.
-     * {@code propertyNames} has the property of each member that the SDK maps.
-     */
-    static String describeUnsupported(Class<?> type, Map<Member, String> propertyNames) {
+    /** The error for each name that an annotation gives to a member of the input. */
+    private final Map<String, String> inputErrors = new HashMap<>();
+
+    /** The errors of the annotations that accept any name, and another spelling of a property's. Each can be null. */
+    private String wildcardError;
+
+    private String spellingError;
+
+    /** Null unless an annotation exposes a value that is not among the SDK's properties. */
+    private String outputError;
+
+    /** {@code propertyNames} has those that the SDK maps in either direction, and {@code readerNames} its output. */
+    JacksonAnnotations(Class<?> type, Collection<String> propertyNames, Collection<String> readerNames) {
+        this.propertyNames = propertyNames;
         for (AnnotatedElement element : listElements(type)) {
             for (Annotation annotation : element.getDeclaredAnnotations()) {
-                Class<?> annotationType = annotation.annotationType();
-                if (annotationType.getName().startsWith(PACKAGE_PREFIX)
-                        && !isNeutral(annotation, propertyNames.get(element))) {
-                    return "the SDK does not apply @" + annotationType.getSimpleName() + " of " + element
-                            + "; provide a CustomPojoSerializer, use streams, or convert the object to a Map";
+                if (annotation.annotationType().getName().startsWith(PACKAGE_PREFIX)) {
+                    addAnnotation(annotation, element, readerNames);
                 }
             }
         }
-        return null;
+    }
+
+    /** Fails if Jackson would map the input's member {@code name}, which the SDK would ignore. */
+    void checkInputMember(String name) {
+        if (!propertyNames.contains(name)) {
+            throwIfPresent(inputErrors.getOrDefault(name, wildcardError));
+            if (spellingError != null && containsAnySpelling(propertyNames, name)) {
+                throwIfPresent(spellingError);
+            }
+        }
+    }
+
+    void checkOutput() {
+        throwIfPresent(outputError);
+    }
+
+    private void addAnnotation(Annotation annotation, AnnotatedElement element, Collection<String> readerNames) {
+        String kind = annotation.annotationType().getSimpleName();
+        String error = "the SDK does not apply @" + kind + " of " + element
+                + ", and would lose a value; provide a CustomPojoSerializer, use streams, or use a Map";
+        List<String> names = new ArrayList<>();
+        if (readAttribute(annotation, "value") instanceof String name && !name.isEmpty()) {
+            names.add(name);
+        } else if (readAttribute(annotation, "value") instanceof String[] aliases) {
+            names.addAll(List.of(aliases));
+        } else if (element instanceof Member member) {
+            names.add(member.getName());
+        }
+        if (NAMING_ANNOTATIONS.contains(kind)) {
+            names.forEach(name -> inputErrors.put(name, error));
+        } else if (WILDCARD_ANNOTATIONS.contains(kind)) {
+            wildcardError = error;
+        } else if (kind.equals("JsonNaming")) {
+            spellingError = error;
+        }
+        boolean isReadable =
+                element instanceof Field || element instanceof Method method && method.getParameterCount() == 0;
+        if (isReadable
+                && EXPOSING_ANNOTATIONS.contains(kind)
+                && !Modifier.isStatic(((Member) element).getModifiers())
+                && !String.valueOf(readAttribute(annotation, "access")).equals("WRITE_ONLY")) {
+            String memberName = ((Member) element).getName();
+            names.addAll(List.of(memberName, memberName.replaceFirst("^(get|is|m(?=[A-Z]))", "")));
+            if (names.stream().noneMatch(name -> containsAnySpelling(readerNames, name))) {
+                outputError = error;
+            }
+        }
+    }
+
+    private static boolean containsAnySpelling(Collection<String> names, String name) {
+        String normalizedName = normalizeName(name);
+        return names.stream().anyMatch(other -> normalizeName(other).equals(normalizedName));
+    }
+
+    private static String normalizeName(String name) {
+        return name.replace("_", "").replace("-", "").replace(".", "").toLowerCase(Locale.ROOT);
+    }
+
+    private static void throwIfPresent(String error) {
+        if (error != null) {
+            throw new IllegalArgumentException(error);
+        }
+    }
+
+    /** Returns null if {@code annotation} has no such attribute. */
+    private static Object readAttribute(Annotation annotation, String name) {
+        try {
+            return annotation.annotationType().getMethod(name).invoke(annotation);
+        } catch (NoSuchMethodException expected) {
+            return null;
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalArgumentException("cannot read " + name + " of " + annotation.annotationType(), error);
+        }
     }
 
     private static List<AnnotatedElement> listElements(Class<?> type) {
@@ -58,30 +145,5 @@ final class JacksonAnnotations {
             elements.addAll(listElements(implemented));
         }
         return elements;
-    }
-
-    private static boolean isNeutral(Annotation annotation, String propertyName) {
-        String name = annotation.annotationType().getSimpleName();
-        if (name.equals("JsonProperty")) {
-            return propertyName != null && hasDefaults(annotation, Map.of("value", propertyName, "required", true));
-        }
-        return NEUTRAL_NAMES.contains(name)
-                || name.equals("JsonIgnoreProperties") && hasDefaults(annotation, Map.of("ignoreUnknown", true));
-    }
-
-    /** Returns whether each attribute has its default value, or the one in {@code permittedValues}. */
-    private static boolean hasDefaults(Annotation annotation, Map<String, Object> permittedValues) {
-        for (Method attribute : annotation.annotationType().getDeclaredMethods()) {
-            try {
-                Object value = attribute.invoke(annotation);
-                if (!Objects.deepEquals(value, attribute.getDefaultValue())
-                        && !value.equals(permittedValues.get(attribute.getName()))) {
-                    return false;
-                }
-            } catch (ReflectiveOperationException error) {
-                throw new IllegalArgumentException("cannot read " + attribute, error);
-            }
-        }
-        return true;
     }
 }

@@ -63,8 +63,6 @@ final class JsonBinder {
             return bindObject(members, type, name);
         } else if (value instanceof List<?> elements) {
             return bindArray(elements, type, name);
-        } else if (target.isEnum()) {
-            BeanClass.checkAnnotations(target);
         }
         try {
             return bindScalar(value, target);

@@ -44,7 +44,6 @@ final class JsonWriter {
 
     private static Object simplifyValue(Object value) {
         if (value instanceof Enum<?> constant) {
-            BeanClass.checkAnnotations(constant.getDeclaringClass());
             return constant.name();
         } else if (value instanceof char[] characters) {
             return new String(characters);

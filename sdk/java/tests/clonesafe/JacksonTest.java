@@ -1,11 +1,17 @@
 package clonesafe;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -165,7 +171,7 @@ public final class JacksonTest {
     }
 
     public static class ContainerGetters {
-        private final List<Long> amountList = new ArrayList<>(List.of(1L));
+        private final List<Long> amountList = new ArrayList<>();
         private final Map<String, Long> feeMap = new TreeMap<>();
 
         public List<Long> getAmounts() {
@@ -194,6 +200,49 @@ public final class JacksonTest {
     public record Scalars(String text, Object untyped, Number number) {}
 
     public record RenamedComponent(@JsonProperty("amount") long amountMinor) {}
+
+    public record AliasedComponent(@JsonAlias({"total", "amount"}) long amountMinor) {}
+
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record SnakeCase(long amountMinor) {}
+
+    public static class DerivedContainers {
+        public List<Long> fees = new ArrayList<>();
+
+        public List<Long> getAlias() {
+            return fees;
+        }
+
+        public List<SnakeCase> getCopies() {
+            return fees.stream().map(SnakeCase::new).toList();
+        }
+    }
+
+    public static class PrivateOverload {
+        public BigDecimal total;
+
+        public void setAmount(BigDecimal amount) {
+            total = amount;
+        }
+
+        private void setAmount(long cents) {
+            total = BigDecimal.valueOf(cents, 2);
+        }
+    }
+
+    public static class WildcardSetter {
+        public long fee;
+
+        @JsonAnySetter
+        public void addMember(String name, Object value) {}
+    }
+
+    public static class ExposedField {
+        public long fee;
+
+        @JsonProperty
+        private long amount;
+    }
 
     public static class IgnoredField {
         @JsonIgnore
@@ -238,13 +287,32 @@ public final class JacksonTest {
             compareOutput(value);
         }
 
+        // Lambda's mapper does not see the annotations either.
+        ObjectMapper plainMapper = JsonMapper.builder().disable(MapperFeature.USE_ANNOTATIONS).build();
+        for (Object value : List.of(new RenamedComponent(1), new AliasedComponent(2), new SnakeCase(3),
+                new WildcardSetter(), new IgnoredField(), RenamedConstant.SALE)) {
+            String expected = plainMapper.writeValueAsString(value);
+            String actual = encodeValue(bindPayload(value.getClass(), expected));
+            if (!actual.equals(expected)) {
+                FAILURES.add("expected " + expected + ", but got " + actual);
+            }
+        }
+
+        String order = "{\"alias\":[30],\"copies\":[{\"amountMinor\":30}],\"fees\":[30]}";
+        compareDocuments(Map.class, MAPPER.readTree(order), encodeValue(bindPayload(DerivedContainers.class, order)));
+        compareDocuments(Map.class, Map.of("total", 1250), encodeValue(bindPayload(PrivateOverload.class, PAYLOAD)));
+
+        expectRefusal("other elements", () -> bindPayload(DerivedContainers.class, "{\"alias\":[1],\"fees\":[2]}"));
+        expectRefusal("@JsonAlias", () -> bindPayload(AliasedComponent.class, PAYLOAD));
+        expectRefusal("@JsonNaming", () -> bindPayload(SnakeCase.class, "{\"amount_minor\":1250}"));
+        expectRefusal("@JsonAnySetter", () -> bindPayload(WildcardSetter.class, PAYLOAD));
+        expectRefusal("@JsonProperty", () -> bindPayload(ExposedField.class, PAYLOAD));
         expectRefusal("setAmount", () -> bindPayload(AmbiguousOverload.class, PAYLOAD));
         expectRefusal("no setter", () -> bindPayload(FluentAccessor.class, PAYLOAD));
         expectRefusal("@JsonProperty", () -> bindPayload(RenamedComponent.class, PAYLOAD));
         expectRefusal("no getter", () -> encodeValue(new FluentAccessor()));
         expectRefusal("getUrl", () -> encodeValue(new AmbiguousGetter()));
-        expectRefusal("@JsonIgnore", () -> encodeValue(new IgnoredField()));
-        expectRefusal("@JsonProperty", () -> encodeValue(RenamedConstant.SALE));
+        expectRefusal("@JsonProperty", () -> encodeValue(new ExposedField()));
         expectRefusal("key", () -> encodeValue(Collections.singletonMap(null, 1)));
         expectRefusal("key", () -> encodeValue(Map.of(new Date(0), 1)));
         if (!FAILURES.isEmpty()) {
