@@ -8,6 +8,7 @@ mod node_generators;
 mod node_late_work;
 mod node_results;
 mod outcomes;
+mod python_serializers;
 mod refusals;
 mod stored_contexts;
 

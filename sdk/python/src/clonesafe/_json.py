@@ -11,7 +11,7 @@ class _DecimalFoundError(Exception):
     """The standard encoder could write a `Decimal` only by rounding it to a float."""
 
 
-class _RoundedFloat(float):
+class RoundedFloat(float):
     """A number of the payload with more digits than a float has. Its text keeps all of them."""
 
     # A library can construct another instance from a plain float.
@@ -24,7 +24,7 @@ class _RoundedFloat(float):
 # A number with 15 digits or fewer survives as a float.
 _LONG_NUMBER = re.compile(rb"[0-9][0-9.]{16}")
 _MAX_CURRENCY_SCALE = 4
-_has_rounded_floats = False
+has_rounded_floats = False
 
 
 def parse_payload(payload: bytes) -> Any:
@@ -32,7 +32,7 @@ def parse_payload(payload: bytes) -> Any:
 
 
 def _parse_float(text: str) -> float:
-    global _has_rounded_floats
+    global has_rounded_floats
     value = float(text)
     digits = _get_digits(text)
     if not math.isfinite(value) or digits == _get_digits(repr(value)):
@@ -41,8 +41,8 @@ def _parse_float(text: str) -> float:
     has_long_fraction = len(text.partition(".")[2]) > _MAX_CURRENCY_SCALE
     if has_long_fraction and digits == _get_digits(f"{value:.{len(digits) - 1}e}"):
         return value
-    _has_rounded_floats = True
-    rounded = _RoundedFloat(value)
+    has_rounded_floats = True
+    rounded = RoundedFloat(value)
     rounded.text = text
     return rounded
 
@@ -97,7 +97,7 @@ def encode_json(value: object) -> bytes:
     try:
         text = _ENCODER.encode(value)
         # The standard encoder takes a subclass of `float` for a float.
-        if _has_rounded_floats:
+        if has_rounded_floats:
             text = _encode_with_decimals(value)
     except _DecimalFoundError:
         text = _encode_with_decimals(value)
@@ -114,7 +114,7 @@ def _encode_with_decimals(value: object) -> str:
         return "{" + ",".join(members) + "}"
     if isinstance(value, (list, tuple)):
         return "[" + ",".join(map(_encode_with_decimals, value)) + "]"
-    if isinstance(value, _RoundedFloat) and value.text:
+    if isinstance(value, RoundedFloat) and value.text:
         return value.text
     decimal_type: Any = getattr(sys.modules.get("decimal"), "Decimal", ())
     if not isinstance(value, decimal_type):

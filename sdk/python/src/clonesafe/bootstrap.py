@@ -12,7 +12,7 @@ import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
-from . import _hooks, _multiprocessing, _reseeding
+from . import _hooks, _multiprocessing, _reseeding, _serializers
 from ._connection import (
     Connection,
     Response,
@@ -94,6 +94,7 @@ def run_function(handler_name: str) -> NoReturn:
         map_page()
         _hooks.declare_sdk_runtime()
         call_after_import("logging", _configure_logging)
+        _serializers.register_adapters()
         # A host of an earlier release sets only the second.
         has_sql = "_CLONESAFE_SQL" in os.environ or os.environ.get("PGUSER") == "function"
         serve = _create_sql_loop(handler_name) if has_sql else _serve_invocations
