@@ -13,7 +13,7 @@ because a wrapper passes the callback on for every handler.
 The model tester for the runtimes found that the first fix made correct handlers time out: a wrapper around a handler that leaves a timer, or a plain return with a new `setInterval`.
 Long and periodic timers now count only if the handler's source uses a callback itself. It also found that each request read every live timer, so without `[sql]` only the running execution's are recorded.
 
-**Open.** A callback that waits for `zlib`, for the rest of a partly received reply outside HTTP, or behind a wrapper for a timer above 1 s. The return value is then acknowledged.
+**Open.** A callback that waits for a native addon, for the rest of a partly received reply outside HTTP and PostgreSQL, or behind a wrapper for a timer above 1 s. The return value is then acknowledged.
 
 **Rejected.** Ignoring plain values, as Lambda does: the manual documents them. Waiting for an empty event loop: a timer from initialization would stop every such handler.
 

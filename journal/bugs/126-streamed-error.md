@@ -7,5 +7,6 @@
 **Fix.** In a streaming request, a chunk that starts with the trailer's name makes the result a function error.
 
 **Not fixable here.** If the task that produces the stream panics, the runtime ends the body normally, and no byte tells it from a complete one.
+The only trace is the panic's message in the log. That cannot decide a commit: a caught panic prints it too, a payload can quote it, and a panic hook replaces it.
 
 **Test.** `aws_runtimes::streamed_response_of_lambda_runtime_commits_only_without_an_error`, with the real runtime. **Cost.** None.

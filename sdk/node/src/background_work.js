@@ -6,6 +6,7 @@ const { createHook } = require("node:async_hooks");
 const { Socket } = require("node:net");
 const { setImmediate: waitForImmediate, setTimeout: sleep } = require("node:timers/promises");
 const { isOwnedByLatestExecution } = require("./executions.js");
+const postgres = require("./postgres_sockets.js");
 
 /** Without SQL, only the running execution's own work is recorded. */
 const HAS_SQL = Boolean(process.env._CLONESAFE_SQL);
@@ -15,21 +16,33 @@ const MIN_PRUNE_SIZE = 1024;
 const SQL_PORT = 5432;
 // Their timers close idle connections.
 const POOL_PATH = /\/node_modules\/(generic-pool|pg-pool|postgres|sequelize-pool|tarn)\//;
+// Unlike those of the other pools, none of its timers starts a query.
+const PG_POOL_PATH = "/node_modules/pg-pool/";
 const OWN_PATH = /\/var\/task\/(?!node_modules\/)/;
 
 /**
- * The private fields of Node's timers and cryptographic jobs.
+ * The private fields of Node's timers, cryptographic jobs, threads and compression streams.
  * @typedef {object} Resource
  * @property {boolean} [_destroyed]
  * @property {number} [_idleTimeout]
  * @property {number | null} [_repeat]
  * @property {() => boolean} [hasRef]
+ * @property {() => void} [unref]
+ * @property {Function} [write]
  * @property {Function} [ondone] Only an asynchronous job has this callback.
  */
 
 /** @type {Map<number, { resource: Resource, origin?: { stack?: string } }>} */
 const resources = new Map();
 let pruneSize = MIN_PRUNE_SIZE;
+/**
+ * Each compression stream with a job in the thread pool, and the number of its outstanding callbacks.
+ * @type {Map<number, { resource: Resource, jobCount: number }>}
+ */
+const compressions = new Map();
+/** @type {Map<number, Resource>} */
+const threads = new Map();
+let compilationCount = 0;
 
 function pruneResources() {
   for (const [id, { resource, origin }] of resources) {
@@ -45,6 +58,8 @@ function pruneResources() {
  * @param {Resource} resource
  */
 function recordResource(id, type, _triggerId, resource) {
+  if (type === "ZLIB") interceptCompression(id, resource);
+  if (type === "WORKER" && isOwnedByLatestExecution()) threads.set(id, resource);
   const isTimer = type === "Timeout" || type === "Immediate";
   if (!isTimer && !type.endsWith("REQUEST")) return;
   if (!HAS_SQL && !isOwnedByLatestExecution()) return;
@@ -53,6 +68,50 @@ function recordResource(id, type, _triggerId, resource) {
   // No pool closes its connections from an immediate.
   if (origin && (HAS_SQL || type === "Timeout")) Error.captureStackTrace(origin, recordResource);
   resources.set(id, { resource, origin });
+}
+
+/**
+ * @param {number} id
+ * @param {Resource} resource
+ */
+function interceptCompression(id, resource) {
+  const startJob = /** @type {Function} */ (resource.write);
+  resource.write = (/** @type {unknown[]} */ ...parameters) => {
+    startJob.apply(resource, parameters);
+    compressions.set(id, { resource, jobCount: (compressions.get(id)?.jobCount ?? 0) + 1 });
+  };
+}
+
+/** @param {number} id */
+function recordCallback(id) {
+  if (resources.get(id)?.resource.ondone) resources.delete(id);
+  // A thread's only callback reports its exit.
+  threads.delete(id);
+  const compression = compressions.get(id);
+  if (compression && --compression.jobCount === 0) compressions.delete(id);
+}
+
+/** V8's compilations are neither asynchronous resources nor work of the event loop. */
+function interceptCompilations() {
+  const namespace = Reflect.get(globalThis, "WebAssembly");
+  for (const name of namespace ? ["compile", "instantiate"] : []) {
+    const startCompilation = namespace[name];
+    namespace[name] = (/** @type {unknown[]} */ ...parameters) => {
+      const result = startCompilation(...parameters);
+      compilationCount++;
+      return result.finally(() => compilationCount--);
+    };
+  }
+}
+
+function isCompiling() {
+  return compilationCount > 0;
+}
+
+/** @param {{ stack?: string }} origin */
+function findTimerCaller(origin) {
+  const frames = String(origin.stack).split("\n");
+  return frames[frames.findLastIndex((frame) => frame.includes("node:timers")) + 1];
 }
 
 /** @typedef {{ remotePort?: number, bytesWritten?: number, _httpMessage?: object }} Handle */
@@ -76,6 +135,7 @@ function listPendingIo() {
 function listWork(includesTimer = () => true) {
   pruneResources();
   const work = new Set(listPendingIo());
+  for (const { resource } of compressions.values()) work.add(resource);
   const timerCounts = new Map();
   for (const { resource, origin } of resources.values()) {
     if (!origin) {
@@ -83,8 +143,7 @@ function listWork(includesTimer = () => true) {
       continue;
     }
     if (!includesTimer(resource)) continue;
-    const frames = String(origin.stack).split("\n");
-    const caller = frames[frames.findLastIndex((frame) => frame.includes("node:timers")) + 1];
+    const caller = findTimerCaller(origin);
     if (resource.hasRef?.() ? !POOL_PATH.test(caller) : OWN_PATH.test(caller)) {
       // A periodic callback can have a new timer for each period.
       timerCounts.set(caller, (timerCounts.get(caller) ?? 0) + 1);
@@ -102,25 +161,48 @@ let earlierWriteCounts = new Map();
  * @type {WeakMap<object, number | undefined>}
  */
 const answeredWriteCounts = new WeakMap();
+/**
+ * The uptime of each socket's last read or write. An HTTP/2 session's socket has none.
+ * @type {WeakMap<object, number>}
+ */
+const transferTimes = new WeakMap();
+/**
+ * The idle connections that `unrefIdleConnections` has taken out of the event loop's count.
+ * @type {Set<Socket>}
+ */
+const unreferencedSockets = new Set();
 
-/** Records each timer, cryptographic job and read from now on. */
+/** Records each timer, job, thread, read and write from now on. */
 function trackBackgroundWork() {
-  createHook({
-    init: recordResource,
-    after(id) {
-      if (resources.get(id)?.resource.ondone) resources.delete(id);
-    },
-  }).enable();
+  createHook({ init: recordResource, after: recordCallback }).enable();
+  interceptCompilations();
   const pushData = Socket.prototype.push;
   /** @type {typeof pushData} */
   Socket.prototype.push = function recordRead(chunk, encoding) {
     answeredWriteCounts.set(this, this.bytesWritten);
+    transferTimes.set(this, process.uptime());
+    if (chunk instanceof Uint8Array) postgres.findSession(this)?.recordRead(chunk);
     return pushData.call(this, chunk, encoding);
   };
+  const writeData = Socket.prototype.write;
+  /**
+   * @this {Socket}
+   * @param {unknown[]} parameters
+   */
+  function recordWrite(...parameters) {
+    postgres.recordWrite(this, parameters[0]);
+    transferTimes.set(this, process.uptime());
+    if (unreferencedSockets.delete(this)) this.ref();
+    return Reflect.apply(writeData, this, parameters);
+  }
+  Socket.prototype.write = recordWrite;
 }
 
 function recordEarlierWork() {
   if (!HAS_SQL) resources.clear();
+  threads.clear();
+  for (const socket of unreferencedSockets) socket.ref();
+  unreferencedSockets.clear();
   earlierWork = listWork();
   earlierWriteCounts = new Map(listReferencedHandles().map((item) => [item, item.bytesWritten]));
 }
@@ -146,17 +228,33 @@ async function waitForNewWork() {
  * What cannot deliver a result.
  * @typedef {object} IgnoredWork
  * @property {boolean} [answeredSockets] Those that have received data since their last write.
- * @property {boolean} [longTimers] Periodic ones, and those of more than a second.
+ *   Otherwise they count for a second after that.
+ * @property {boolean} [longTimers] Periodic ones, those of more than a second, threads, and sockets
+ *   that have waited for more than a second.
  */
 
 /**
  * An HTTP client's socket is referenced until the end of its response. That of `fetch` has a parser.
- * @param {Handle} handle
+ * Only PostgreSQL's protocol tells whether a reply is complete, or due at all.
+ * @param {Socket & Handle} socket
+ * @param {IgnoredWork} ignored
  */
-function isAnsweredSocket(handle) {
-  const symbols = Object.getOwnPropertySymbols(handle);
-  const isHttp = handle._httpMessage || symbols.some(({ description }) => description === "parser");
-  return !isHttp && (answeredWriteCounts.get(handle) ?? -1) === handle.bytesWritten;
+function isIdleSocket(socket, ignored) {
+  const session = postgres.findSession(socket);
+  if (session) return session.isIdle;
+  const transferTime = transferTimes.get(socket);
+  const symbols = Object.getOwnPropertySymbols(socket);
+  const hasField = (/** @type {string} */ name) =>
+    symbols.some((symbol) => symbol.description === name && Reflect.get(socket, symbol));
+  if (transferTime === undefined || socket._httpMessage || hasField("parser")) return false;
+  const isQuiet = process.uptime() - transferTime > COMPLETION_TIMEOUT_SECONDS;
+  if (answeredWriteCounts.get(socket) === socket.bytesWritten) {
+    return Boolean(ignored.answeredSockets) || isQuiet;
+  }
+  if (socket.writableLength > 0 || Reflect.get(socket, "secureConnecting")) return false;
+  const hasReader =
+    socket.listenerCount("data") + socket.listenerCount("readable") > 0 || hasField("kBufferCb");
+  return (!hasReader && earlierWriteCounts.has(socket)) || (isQuiet && Boolean(ignored.longTimers));
 }
 
 /**
@@ -173,11 +271,12 @@ function hasPendingCallback(ignored) {
     if (!earlierWriteCounts.has(handle) || earlierWriteCounts.get(handle) !== handle.bytesWritten) {
       work.add(handle);
     }
-    if (ignored.answeredSockets && isAnsweredSocket(handle)) work.delete(handle);
+    if (handle instanceof Socket && isIdleSocket(handle, ignored)) work.delete(handle);
   }
   work.delete(process.stdout);
   work.delete(process.stderr);
-  return work.size > 0;
+  const hasThread = [...threads.values()].some((thread) => thread.hasRef?.());
+  return work.size > 0 || isCompiling() || (hasThread && !ignored.longTimers);
 }
 
 /**
@@ -194,10 +293,33 @@ async function waitForCallbacks(ignored, isFinished) {
   }
 }
 
+/**
+ * Lets the event loop become empty beside a pool's idle PostgreSQL connections, until `isFinished` is true.
+ * @param {() => boolean} isFinished
+ */
+async function unrefIdleConnections(isFinished) {
+  for (;;) {
+    await sleep(POLL_INTERVAL_MS, undefined, { ref: false });
+    if (isFinished()) return;
+    for (const handle of listReferencedHandles()) {
+      if (handle instanceof Socket && postgres.findSession(handle)?.isIdle) {
+        unreferencedSockets.add(handle.unref());
+      }
+    }
+    for (const { resource, origin } of unreferencedSockets.size > 0 ? resources.values() : []) {
+      if (origin && !resource._destroyed && findTimerCaller(origin)?.includes(PG_POOL_PATH)) {
+        resource.unref?.();
+      }
+    }
+  }
+}
+
 module.exports = {
   HAS_SQL,
+  isCompiling,
   recordEarlierWork,
   trackBackgroundWork,
+  unrefIdleConnections,
   waitForCallbacks,
   waitForNewWork,
 };

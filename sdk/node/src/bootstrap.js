@@ -9,7 +9,7 @@ const { setImmediate: waitForImmediate } = require("node:timers/promises");
 const backgroundWork = require("./background_work.js");
 const { Connection } = require("./connection.js");
 const { HostRefusedError } = require("./errors.js");
-const { isOwnedByLatestExecution, trackExecutions } = require("./executions.js");
+const { isErrorOfLatestExecution, trackExecutions } = require("./executions.js");
 const { callHandler, loadHandler } = require("./handler.js");
 const hooks = require("./hooks.js");
 const { CREDENTIAL_PATH, runtimeState } = require("./host_calls.js");
@@ -42,7 +42,7 @@ async function runFunction(handlerName) {
   backgroundWork.trackBackgroundWork();
   process.on("uncaughtException", (error) => {
     // The error may quote another request. After the exit, the gateway runs this one again.
-    if (!phase?.errorType && !isOwnedByLatestExecution()) phase = undefined;
+    if (!phase?.errorType && !isErrorOfLatestExecution(error)) phase = undefined;
     exitWithError(connection, error);
   });
   try {

@@ -27,6 +27,11 @@ const SHARED_TYPES = new Set([
 
 /** @type {string | undefined} */
 let latestExecutionId;
+/**
+ * The last exception of a microtask. Node leaves the microtask's scope before it reports that.
+ * @type {{ error: unknown, isOwned: boolean } | undefined}
+ */
+let microtaskFailure;
 
 /** Returns undefined in the runtime, and in work from initialization or a hook. */
 function getOwnerId() {
@@ -46,6 +51,22 @@ function trackExecutions() {
   }).enable();
   interceptWrites("_write");
   interceptWrites("_writev");
+  interceptMicrotasks();
+}
+
+function interceptMicrotasks() {
+  const queueCallback = globalThis.queueMicrotask;
+  globalThis.queueMicrotask = function queueMicrotask(callback) {
+    if (typeof callback !== "function") return queueCallback(callback);
+    queueCallback(() => {
+      try {
+        callback();
+      } catch (error) {
+        microtaskFailure = { error, isOwned: isOwnedByLatestExecution() };
+        throw error;
+      }
+    });
+  };
 }
 
 /** @param {string} methodName */
@@ -78,6 +99,12 @@ function isOwnedByLatestExecution() {
   return Boolean(latestExecutionId) && getOwnerId() === latestExecutionId;
 }
 
+/** @param {unknown} error The argument of the current `uncaughtException` event. */
+function isErrorOfLatestExecution(error) {
+  if (microtaskFailure && Object.is(microtaskFailure.error, error)) return microtaskFailure.isOwned;
+  return isOwnedByLatestExecution();
+}
+
 /**
  * Returns whether the work of an earlier execution has got the context of the latest one.
  * @param {import("./types").Context} context
@@ -88,6 +115,7 @@ function isContextOfLaterExecution({ awsRequestId }) {
 
 module.exports = {
   isContextOfLaterExecution,
+  isErrorOfLatestExecution,
   isOwnedByLatestExecution,
   runInExecution,
   trackExecutions,

@@ -5,7 +5,13 @@ const { statSync } = require("node:fs");
 const path = require("node:path");
 const { Stream } = require("node:stream");
 const { pathToFileURL } = require("node:url");
-const { recordEarlierWork, waitForCallbacks } = require("./background_work.js");
+const {
+  HAS_SQL,
+  isCompiling,
+  recordEarlierWork,
+  unrefIdleConnections,
+  waitForCallbacks,
+} = require("./background_work.js");
 const { runInExecution } = require("./executions.js");
 const { parsePayload } = require("./payload.js");
 
@@ -23,6 +29,8 @@ let hasTraceHeader = false;
 let handleEmptyEventLoop;
 // The immediate keeps the event loop alive until the runtime waits for the host again.
 process.on("beforeExit", () => {
+  // This event occurs again after the timer.
+  if (isCompiling()) return void setTimeout(() => {});
   if (handleEmptyEventLoop) setImmediate(handleEmptyEventLoop);
   handleEmptyEventLoop = undefined;
 });
@@ -96,7 +104,13 @@ function callHandler(handler, { headers, body }) {
   else if (hasTraceHeader) delete process.env._X_AMZN_TRACE_ID;
   hasTraceHeader = Boolean(traceHeader);
   recordEarlierWork();
-  return new Promise((resolve, reject) => {
+  let isSettled = false;
+  return new Promise((resolveOutcome, reject) => {
+    /** @param {unknown} result */
+    const resolve = (result) => {
+      isSettled = true;
+      resolveOutcome(result);
+    };
     let hasResult = false;
     /** @type {(() => void) | undefined} */
     let sendDeferredResult;
@@ -108,8 +122,11 @@ function callHandler(handler, { headers, body }) {
     /** @param {unknown} error */
     const fail = (error) => {
       hasResult = true;
+      isSettled = true;
       reject(error);
     };
+    /** @param {unknown} result */
+    const succeedAtOnce = (result) => (sendDeferredResult ? sendDeferredResult() : succeed(result));
     const deadline = Number(headers.get("lambda-runtime-deadline-ms"));
     /** @type {import("./types").Context} */
     const context = {
@@ -124,8 +141,8 @@ function callHandler(handler, { headers, body }) {
       memoryLimitInMB,
       callbackWaitsForEmptyEventLoop: true,
       getRemainingTimeInMillis: () => Math.max(0, deadline - Date.now()),
-      done: (error, result) => (error == null ? succeed(result) : fail(error)),
-      succeed,
+      done: (error, result) => (error == null ? succeedAtOnce(result) : fail(error)),
+      succeed: succeedAtOnce,
       fail,
     };
     /** @type {import("./types").Callback} */
@@ -134,7 +151,8 @@ function callHandler(handler, { headers, body }) {
         hasResult = true;
         sendDeferredResult = () => resolve(result);
         handleEmptyEventLoop = sendDeferredResult;
-      } else {
+        if (HAS_SQL) unrefIdleConnections(() => isSettled);
+      } else if (error != null || !sendDeferredResult) {
         context.done(error, result);
       }
     };

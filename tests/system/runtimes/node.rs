@@ -102,11 +102,13 @@ async fn value_that_parsing_has_changed_does_not_commit() {
     let cluster = Cluster::start_default().await;
     let source = "exports.handler = async (event, context) => {
         require('clonesafe').stageEntries(context, [event.entry ?? 0, -event.negated || 0]);
+        if (event.previous) return { id: `${BigInt(event.previous) + 1n}` };
+        if (event.converted) return [Number(event.converted)];
         return event.body ? JSON.stringify(JSON.parse(event.body)) : event.result;
     };";
     let settings = "runtime = 'node'\nhandler = 'index.handler'";
     (try_deploy_files(&cluster, settings, &[("index.cjs", source)]).await).assert_success();
-    let cases: [(&[u8], bool); 7] = [
+    let cases: [(&[u8], bool); 10] = [
         (b"{\"entry\": \"M\xfcller\"}", false),
         (br#"{"entry": 4111111111111111113}"#, false),
         (br#"{"negated": 9007199254740993}"#, false),
@@ -117,6 +119,9 @@ async fn value_that_parsing_has_changed_does_not_commit() {
             true,
         ),
         (br#"{"unused": 4111111111111111113}"#, true),
+        (br#"{"body": "{\"id\":\n -4111111111111111113\n}"}"#, false),
+        (br#"{"converted": "4111111111111111113"}"#, false),
+        (br#"{"previous": "20270110000000003"}"#, true),
     ];
     for (index, (payload, is_committed)) in cases.into_iter().enumerate() {
         let path = "/2015-03-31/functions/inline/invocations";
@@ -129,5 +134,5 @@ async fn value_that_parsing_has_changed_does_not_commit() {
             "{index}: {response:?}"
         );
     }
-    assert_eq!(cluster.count_ledger_entries().await, 4);
+    assert_eq!(cluster.count_ledger_entries().await, 6);
 }

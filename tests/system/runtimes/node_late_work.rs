@@ -35,6 +35,7 @@ async function sendText(text, callback) {
 
 const starters = {
   promise: (action) => void wakeup.then(action),
+  microtask: (action) => void wakeup.then(() => queueMicrotask(action)),
   timer: (action) => void setInterval(() => isAwake && action(), 1),
   socket: (action) => sendText("late", action),
   async reused_socket(action) {
@@ -71,7 +72,14 @@ exports.handler = async (event, context) => {
   return "done";
 };"#;
 
-const WORK_KINDS: [&str; 5] = ["promise", "timer", "socket", "reused_socket", "zlib"];
+const WORK_KINDS: [&str; 6] = [
+    "promise",
+    "microtask",
+    "timer",
+    "socket",
+    "reused_socket",
+    "zlib",
+];
 
 async fn start_cluster() -> Cluster {
     let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
