@@ -132,3 +132,66 @@ async fn state_that_would_change_is_refused_by_name() {
         (cluster.try_deploy(directory, &[]).await).assert_failure(expected_message);
     }
 }
+
+#[tokio::test]
+async fn private_file_mappings_and_a_socket_file_continue() {
+    const SOURCE: &str = r#"
+import mmap, os, socket, tempfile
+
+listener = socket.socket(socket.AF_UNIX)
+listener.bind("/tmp/events")
+os.chmod("/tmp/events", 0o600)
+files = [open("/tmp/rates", "w+b", buffering=0), tempfile.TemporaryFile(buffering=0)]
+for file in files:
+    file.write(b"o" * 4 * mmap.PAGESIZE)
+tables = [mmap.mmap(file.fileno(), 0, flags=mmap.MAP_PRIVATE, offset=mmap.PAGESIZE) for file in files]
+for table in tables:
+    table[mmap.PAGESIZE] = ord("w")
+
+def handler(event, context):
+    results = [oct(os.stat("/tmp/events").st_mode & 0o777)]
+    for file, table in zip(files, tables):
+        results.append(table[:: mmap.PAGESIZE].decode())
+        for page in range(4):
+            os.pwrite(file.fileno(), str(page).encode(), page * mmap.PAGESIZE)
+        table[1] = ord("x")
+        results.append((table[:: mmap.PAGESIZE] + os.pread(file.fileno(), 1, mmap.PAGESIZE + 1)).decode())
+        table.madvise(mmap.MADV_DONTNEED, 0, mmap.PAGESIZE)
+        results.append(table[:2].decode())
+    return results
+"#;
+    let expected = json!(["0o600", "owo", "1w3o", "1o", "owo", "1w3o", "1o"]);
+    assert_workers_respond(SOURCE, expected).await;
+}
+
+#[tokio::test]
+async fn unread_datagram_and_partial_receive_are_refused() {
+    const SOURCE: &str = r#"
+import os, socket, select, threading, time
+
+receiver = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+receiver.bind("/tmp/events")
+reader, writer = socket.socketpair()
+receive = reader.recvmsg if os.environ["STATE"] == "recvmsg" else reader.recv
+arguments = (4, 0, socket.MSG_WAITALL) if os.environ["STATE"] == "recvmsg" else (4, socket.MSG_WAITALL)
+threading.Thread(target=receive, args=arguments, daemon=True).start()
+if os.environ["STATE"] == "datagram":
+    socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b"", "/tmp/events")
+elif os.environ["STATE"] != "idle":
+    writer.send(b"12")
+    while select.select([reader], [], [], 0)[0]:
+        time.sleep(0.01)
+
+handler = print
+"#;
+    let cluster = Cluster::start_default().await;
+    let directory = cluster.write_python_function("state", SOURCE, SETTINGS);
+    for (option, expected) in [
+        ("--env=STATE=datagram", "an unread datagram"),
+        ("--env=STATE=recv", "2 of 4 bytes with MSG_WAITALL"),
+        ("--env=STATE=recvmsg", "2 of 4 bytes with MSG_WAITALL"),
+    ] {
+        (cluster.try_deploy(&directory, &[option]).await).assert_failure(expected);
+    }
+    (cluster.deploy_directory(&directory, &["--env=STATE=idle"])).await;
+}

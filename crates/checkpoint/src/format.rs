@@ -5,8 +5,9 @@
 //! [`Extent`]s refer to. The image store checksums both files.
 //!
 //! A reader ignores unknown fields, so the first change after a release raises [`FORMAT_VERSION`],
-//! which makes older hosts refuse the image. A new field needs `#[serde(default)]`, with a default
-//! that restores an earlier image as before. Version 1 is refused: it lacks what a correct restore needs.
+//! which makes older hosts refuse the image, unless they restore it without that field as they restore
+//! their own images. A new field needs `#[serde(default)]`, with a default that restores an earlier
+//! image as before. Version 1 is refused: it lacks what a correct restore needs.
 
 use std::fs;
 use std::path::Path;
@@ -68,7 +69,19 @@ pub(crate) struct ProcessImage {
     pub random_ranges: Vec<std::ops::Range<u64>>,
     /// The sorted addresses of the `Zeros` mappings that were private mappings of writable files.
     pub file_copy_addresses: Vec<u64>,
+    /// The pages of those mappings that the process has not written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unwritten_file_ranges: Vec<PrivateFileRange>,
     pub data_length: u64,
+}
+
+/// Addresses at which each worker maps its own file privately, so that they show its writes to that.
+#[derive(Serialize, Deserialize, Debug, PartialEq)]
+pub(crate) struct PrivateFileRange {
+    pub addresses: std::ops::Range<u64>,
+    pub protection: u64,
+    pub path: String,
+    pub offset: u64,
 }
 
 #[derive(Serialize, Deserialize, Default, Debug, PartialEq, Clone, Copy)]
@@ -250,6 +263,9 @@ pub(crate) struct UnpairedSocket {
     pub local_address: Option<SocketAddress>,
     pub peer_address: Option<std::net::SocketAddr>,
     pub is_listening: bool,
+    /// The permissions of a Unix socket's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_mode: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize, Debug, PartialEq)]

@@ -57,9 +57,15 @@ impl ProcessImage {
                 .iter()
                 .chain(&self.main_thread_id_address))
             .all(|address| is_available(*address, 4))
-            && (self.random_ranges.iter()).all(|range| {
-                !range.is_empty() && is_available(range.start, range.end - range.start)
-            })
+            && (self.random_ranges.iter())
+                .chain(
+                    self.unwritten_file_ranges
+                        .iter()
+                        .map(|range| &range.addresses),
+                )
+                .all(|range| {
+                    !range.is_empty() && is_available(range.start, range.end - range.start)
+                })
             && (self.stored_file_ids.iter())
                 .all(|id| is_available(id.address, StoredFileId::LENGTH))
             && self.mappings.iter().all(|mapping| {
@@ -214,6 +220,7 @@ mod tests {
                     local_address: None,
                     peer_address: None,
                     is_listening: false,
+                    file_mode: None,
                 };
                 image.files.open_files.push(OpenFile {
                     flags: 0,

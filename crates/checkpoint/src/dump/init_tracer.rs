@@ -18,6 +18,7 @@ use super::init_thread::{
     read_bytes, read_signal_code, rewrite_auxiliary_vector, write_registers, write_scratch_bytes,
     write_signal_mask,
 };
+use super::partial_receives::refuse_partial_receive;
 use super::tracer::{SYSCALL_STOP_SIGNAL, StoppedThread, control_thread, read_registers};
 use super::tsc_clocks::TscSample;
 use crate::cpu::{ARCH_SET_CPUID, has_cpuid_faulting};
@@ -140,6 +141,9 @@ impl Session {
         }
         let signal = if event == 0 { signal } else { 0 };
         let is_outside_call = [0, libc::PTRACE_EVENT_STOP].contains(&event);
+        if self.is_releasing && is_outside_call && signal == 0 {
+            refuse_partial_receive(tid, &read_registers(tid)?)?;
+        }
         if self.is_releasing && is_outside_call && signal == 0 && can_inject_call(tid)? {
             self.set_cpuid_enabled(tid, true)?;
             return self.detach_thread(tid);

@@ -12,13 +12,15 @@ use super::tmp::{TmpSnapshot, is_writable_path};
 use super::tracer::Tracer;
 use super::{convert_to_guest_path, read_proc_file};
 use crate::error::CheckpointError;
-use crate::format::{Backing, Mapping, ProcessImage};
+use crate::format::{Backing, Mapping, PrivateFileRange, ProcessImage};
 use crate::pagemap::{PageState, find_pages, merge_nearby_ranges};
 use crate::proc_maps::MemoryArea;
 use crate::vdso::read_vdso;
 
 /// Each extent costs a mapping in every worker, so smaller gaps between pages are stored too.
 const MAX_STORED_GAP: u64 = 256 << 10;
+/// Each range costs every worker three system calls.
+const MAX_UNWRITTEN_RANGE_COUNT: usize = 256;
 
 pub(super) fn dump_memory(
     tracer: &Tracer,
@@ -47,6 +49,9 @@ pub(super) fn dump_memory(
             }
             if matches!(mapping.backing, Backing::Zeros) && find_file_path(area).is_some() {
                 image.file_copy_addresses.push(mapping.address);
+                (image.unwritten_file_ranges)
+                    .extend(list_unwritten_ranges(&pagemap, area, areas, tmp)?);
+                (image.unwritten_file_ranges).truncate(MAX_UNWRITTEN_RANGE_COUNT);
             }
             image.mappings.push(mapping);
         }
@@ -108,6 +113,37 @@ fn dump_area(
         is_wiped_on_fork,
         is_omitted_on_fork: area.has_flag("dc"),
     })
+}
+
+/// `area` is a private mapping of a file in `/tmp`. A library's pages stay shared between workers.
+fn list_unwritten_ranges(
+    pagemap: &File,
+    area: &MemoryArea,
+    areas: &[MemoryArea],
+    tmp: &TmpSnapshot,
+) -> Result<Vec<PrivateFileRange>, SystemError> {
+    let is_code = |other: &MemoryArea| {
+        other.file_id == area.file_id && other.protection & libc::PROT_EXEC as u64 != 0
+    };
+    let path = tmp.find_readable_path(&area.file_id);
+    let Some(path) = path.filter(|_| !areas.iter().any(is_code)) else {
+        return Ok(Vec::new());
+    };
+    let mut written_ranges = Vec::new();
+    if area.has_private_pages {
+        written_ranges = find_pages(pagemap, area.start..area.end, PageState::is_private)
+            .context("read the pagemap")?;
+    }
+    let starts = std::iter::once(area.start).chain(written_ranges.iter().map(|range| range.end));
+    let ends = (written_ranges.iter().map(|range| range.start)).chain([area.end]);
+    let create_range = |(start, end)| PrivateFileRange {
+        addresses: start..end,
+        protection: area.protection,
+        path: path.clone(),
+        offset: area.offset + (start - area.start),
+    };
+    let gaps = starts.zip(ends).filter(|(start, end)| start < end);
+    Ok(gaps.map(create_range).collect())
 }
 
 fn find_file_path(area: &MemoryArea) -> Option<String> {

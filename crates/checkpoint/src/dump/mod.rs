@@ -17,6 +17,7 @@ mod main_thread_id;
 mod memory;
 mod memory_scan;
 mod modules;
+mod partial_receives;
 mod resource_limits;
 mod runtimes;
 mod sockets;

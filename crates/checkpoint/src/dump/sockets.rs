@@ -2,11 +2,12 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 use std::{fs, io};
 
 use clonesafe_sandbox::{Context, RUNTIME_API_ADDRESS};
+use rustix::net::{RecvFlags, recv};
 use socket2::{Domain, SockAddr, SockRef, Type};
 
 use super::DumpTarget;
@@ -34,15 +35,24 @@ pub(super) fn classify_socket(
         return Err(CheckpointError::Unsupported(description));
     }
     let local_address = socket.local_addr().context("inspect a socket")?;
+    let file_mode = (local_address.as_pathname()).and_then(|path| read_file_mode(pid, path));
     // The restore binds a relative path in the final working directory.
     if let Some(path) = local_address
         .as_pathname()
-        .filter(|path| path.is_relative())
-        && !fs::symlink_metadata(Path::new(&format!("/proc/{pid}/cwd")).join(path))
-            .is_ok_and(|metadata| metadata.file_type().is_socket())
+        .filter(|path| path.is_relative() && file_mode.is_none())
     {
         let description =
             format!("a Unix socket at {path:?}, relative to a former working directory");
+        return Err(CheckpointError::Unsupported(description));
+    }
+    if local_address.is_unix()
+        && socket
+            .r#type()
+            .is_ok_and(|socket_type| socket_type == Type::DGRAM)
+        && socket.peer_addr().is_err()
+        && recv(fd, &mut [0u8; 0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_ok()
+    {
+        let description = "an unread datagram in a bound Unix socket".to_owned();
         return Err(CheckpointError::Unsupported(description));
     }
     let classify = || -> io::Result<OpenFileKind> {
@@ -76,9 +86,20 @@ pub(super) fn classify_socket(
             local_address: convert_bound_address(&local_address),
             peer_address: internet_peer,
             is_listening: socket.is_listener()?,
+            file_mode,
         }))
     };
     Ok(classify().context("inspect a socket")?)
+}
+
+/// Returns `None` unless the process has a socket's file at `path`.
+fn read_file_mode(pid: u32, path: &Path) -> Option<u32> {
+    let host_path = match path.strip_prefix("/") {
+        Ok(path) => Path::new(&format!("/proc/{pid}/root")).join(path),
+        Err(_) => Path::new(&format!("/proc/{pid}/cwd")).join(path),
+    };
+    let metadata = fs::symlink_metadata(host_path).ok()?;
+    (metadata.file_type().is_socket()).then(|| metadata.mode() & 0o777)
 }
 
 /// Unlike `getpeername`, this also knows the peer of a TCP connection that has ended.

@@ -152,6 +152,13 @@ impl TmpSnapshot {
         Ok(entry.get_guest_path())
     }
 
+    /// Returns the path at which a restore can read all of the file `file_id`.
+    pub(super) fn find_readable_path(&self, file_id: &FileId) -> Option<String> {
+        let (index, is_complete) = self.files.get(file_id)?;
+        let entry = &self.entries[*index];
+        (*is_complete && entry.mode & libc::S_IRUSR != 0).then(|| entry.get_guest_path())
+    }
+
     pub(super) fn into_entries(self) -> Vec<TmpEntry> {
         self.entries
     }

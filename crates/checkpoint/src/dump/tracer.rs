@@ -12,6 +12,7 @@ use libc::{c_long, c_uint, user_regs_struct};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::init_thread::write_registers;
+use super::partial_receives::refuse_partial_receive;
 use super::read_proc_file;
 use crate::error::CheckpointError;
 
@@ -376,6 +377,7 @@ fn try_stop_threads(
     let mut threads = Vec::new();
     for &(tid, signal) in &stops {
         let mut registers = read_registers(tid)?;
+        refuse_partial_receive(tid, &registers)?;
         // A wait with a timeout that an earlier attempt interrupted continues as `restart_syscall`,
         // with its arguments still in the registers.
         let call_number = call_numbers.entry(tid).or_insert(registers.orig_rax);

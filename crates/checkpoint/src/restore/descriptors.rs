@@ -93,11 +93,17 @@ fn add_file_state(kind: &OpenFileKind, fd: u64, program: &mut Program, routine: 
         OpenFileKind::Socket(UnpairedSocket {
             local_address: Some(SocketAddress::Unix(name)),
             is_listening,
+            file_mode,
             ..
         }) => {
             let address = [&libc::AF_UNIX.to_le_bytes()[..2], &name.0].concat();
             let arguments = [fd, program.add_bytes(&address), address.len() as u64];
             routine.add_call("bind a Unix socket", libc::SYS_bind, &arguments);
+            if let Some(mode) = file_mode {
+                let path = program.add_bytes(&[&name.0[..], &[0]].concat());
+                let arguments = [path, (*mode).into()];
+                routine.add_call("set a socket's mode", libc::SYS_chmod, &arguments);
+            }
             if *is_listening {
                 routine.add_call("listen", libc::SYS_listen, &[fd, libc::SOMAXCONN as u64]);
             }

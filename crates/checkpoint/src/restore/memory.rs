@@ -338,6 +338,12 @@ pub(super) fn add_worker_mappings(
     program: &mut Program,
     routine: &mut Routine,
 ) {
+    for range in &process.unwritten_file_ranges {
+        routine.open_file(program, &range.path, libc::O_RDONLY);
+        let arguments = [range.protection, PRIVATE, 0, range.offset];
+        add_mmap(routine, &range.addresses, arguments);
+        routine.close_range(0, 0);
+    }
     for mapping in &process.mappings {
         if let Backing::TmpFile { path, offset } = &mapping.backing {
             routine.open_file(program, path, libc::O_RDWR);
