@@ -157,7 +157,28 @@ async fn time_based_id_and_failing_first_request_are_rejected() {
         .assert_failure("ConnectionError: cannot store card [redacted]");
 }
 
-/// The negative control of the two tests above.
+#[tokio::test]
+async fn first_request_that_fails_in_some_clones_is_rejected_and_a_sporadic_error_is_not() {
+    const SOURCE: &str = r#"
+import os
+
+request_count = 0
+
+def handler(event, context):
+    global request_count
+    request_count += 1
+    can_fail = request_count == 1 or "IS_SPORADIC" in os.environ
+    if can_fail and os.urandom(1)[0] < (64 if "IS_SPORADIC" in os.environ else 112):
+        raise ConnectionError
+"#;
+    let cluster = Cluster::start_default().await;
+    let function = cluster.write_python_function("first", SOURCE, ONE_PROBE);
+    (cluster.try_deploy(&function, &[]).await)
+        .assert_failure("clones the first time that it ran, and never after a success");
+    (cluster.deploy_directory(&function, &["--env=IS_SPORADIC=1"])).await;
+}
+
+/// The negative control of the tests above.
 #[tokio::test]
 async fn unsafe_functions_deploy_without_their_checks() {
     let faults = [

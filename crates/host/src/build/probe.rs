@@ -61,6 +61,9 @@ impl Build {
             }
         }
         self.check_first_round_succeeds(images[0], &outputs.alternating[0])?;
+        if !is_injected("ignore_first_request_errors") {
+            (self.check_first_round_errors(images[0], &outputs.alternating)).await?;
+        }
         if self.config.has_sql_endpoint && !is_injected("ignore_first_request_errors") {
             self.check_first_requests(images[0]).await?;
         }
@@ -160,7 +163,7 @@ impl Build {
     }
 
     /// Each call of `run_clone` must use a new worker. An enclosing call does not repeat the last error.
-    async fn repeat_after_timeouts<T, Run: Future<Output = Result<T, BuildError>>>(
+    pub(super) async fn repeat_after_timeouts<T, Run: Future<Output = Result<T, BuildError>>>(
         &self,
         run_clone: impl Fn() -> Run,
     ) -> Result<T, BuildError> {
