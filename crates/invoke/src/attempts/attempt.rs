@@ -380,9 +380,12 @@ impl Attempt {
             token: self.token.take(),
         });
         self.schedule_poll(now);
+        // Each idle worker can hold an earlier request's work, and then exits when it gets this one.
+        let is_last_execution = self.abort_count + 1 == MAX_ABORT_COUNT;
         Action::Dispatch {
             // After a refusal, a new worker may be exactly what the hosts cannot provide.
-            requires_new_worker: purpose == Purpose::SlowDispatchHedge && self.refusal_count == 0,
+            requires_new_worker: (purpose == Purpose::SlowDispatchHedge || is_last_execution)
+                && self.refusal_count == 0,
         }
     }
 

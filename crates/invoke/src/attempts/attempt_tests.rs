@@ -297,6 +297,7 @@ fn crashing_function_runs_three_times() {
     let history = Script::new([(1, Aborted("exited".to_owned()))]).run_attempt();
     assert_eq!(history.outcome, Outcome::Unavailable("exited".to_owned()));
     assert_eq!(history.dispatches.len(), 3);
+    assert_eq!(history.new_worker_count, 1);
 }
 
 #[test]
