@@ -8,6 +8,6 @@
 
 The fix's tester then revoked a version 10 s after its successor's deploy. The host had dropped it, and no longer knew its connections. It now remembers them until they end.
 
-**Open.** At the end of a lease, the kernel still delivers a closed connection's queue. Dropping it would lose more bytes of acknowledged requests (bug 141). Both need a relay that knows which bytes preceded a commit.
+The end of a lease is part of [bug 141](141-outbound-bytes-are-lost.md).
 
 **Tests.** `revocation_drops_the_queued_bytes_of_a_closed_connection`, `revocation_resets_and_refuses_the_connections_of_a_running_handler` and `revocation_reaches_the_handler_of_a_version_that_the_host_has_dropped`. **Cost.** None.

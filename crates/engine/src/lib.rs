@@ -25,6 +25,7 @@ pub use clonesafe_checkpoint::{DumpReport as CheckpointReport, ForeignRuntime, W
 pub use clonesafe_checkpoint::{MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, check_manifest};
 pub use clonesafe_sandbox::{
     ExtraAddress, HandshakeSegment, HandshakeSocket, Limits, count_unacknowledged_bytes,
+    count_unsent_bytes,
 };
 pub use engine::{CacheDirectory, Engine, EngineConfig, enter_host_namespaces};
 pub use error::EngineError;

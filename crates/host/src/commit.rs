@@ -53,6 +53,18 @@ pub enum CommitOutcome {
     Unknown,
 }
 
+impl CommitOutcome {
+    /// Returns whether a copy of the item that `generation` submitted has committed, or still can.
+    pub fn may_have_committed(&self, generation: u64) -> bool {
+        match self {
+            Self::Committed | Self::Unknown => true,
+            Self::Replayed(stored) => stored.generation == generation,
+            Self::Rejected(cause) => !cause.is_final(),
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error("the database fenced the worker's generation")]

@@ -15,7 +15,7 @@ use libc::{
 use parking_lot::Mutex;
 use socket2::{Domain, Protocol, SockFilter, SockRef, Socket, Type};
 
-use crate::socket_queues::{create_diag_socket, has_tcp_socket};
+use crate::socket_queues::{count_written_bytes, create_diag_socket, has_tcp_socket};
 
 const HOST_MARK: u32 = 1;
 const MARK_OFFSET: u32 = (SKF_AD_OFF + SKF_AD_MARK).cast_unsigned();
@@ -131,6 +131,12 @@ impl HandshakeSocket {
         !has_tcp_socket(&socket, syn.source, syn.destination)
             && has_tcp_socket(&socket, syn.destination, syn.source)
             && !clonesafe_faults::is_injected("keep_abandoned_connects")
+    }
+
+    /// Returns how many bytes the guest has written to the socket that sent `syn`, with one for a FIN.
+    /// Returns `None` if that socket has no send queue any more, or the kernel does not report it.
+    pub fn count_written_bytes(&self, syn: &HandshakeSegment) -> Option<u64> {
+        count_written_bytes(&self.diag_socket.lock(), syn.source, syn.destination)
     }
 
     /// Passes `syn` to its listener. The guest sends any Fast Open data again after the handshake.

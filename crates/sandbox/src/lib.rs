@@ -61,6 +61,6 @@ pub use program::{CloneArguments, Program, Routine};
 pub use root_directory::{prepare_root, resolve_executable};
 pub use slot::{ClockOffsets, Limits, Slot, SlotConfig};
 pub use socket_memory::SocketBudget;
-pub use tcp_info::{count_unacknowledged_bytes, read_receipt_age};
+pub use tcp_info::{count_unacknowledged_bytes, count_unsent_bytes, read_receipt_age};
 pub use usage::{LimitViolation, UsageMonitor, kill_largest_socket_holder};
 pub use writable_directory::WRITABLE_DIRECTORIES;

@@ -19,6 +19,12 @@ const UDIAG_SHOW_RQLEN: u32 = 0x10;
 /// it is in the first attribute.
 const INTERNET_QUEUE_OFFSET: usize = 56;
 const UNIX_QUEUE_OFFSET: usize = 20;
+/// Of `struct inet_diag_msg`, which the attributes follow.
+const INTERNET_MESSAGE_LENGTH: usize = 72;
+/// The attribute with `struct tcp_info`.
+const INET_DIAG_INFO: u32 = 2;
+/// Of `tcpi_bytes_acked` in that attribute, which has a header of 4 bytes.
+const ACKNOWLEDGED_COUNT_OFFSET: usize = 4 + 120;
 
 /// Returns the queued bytes in the namespace of `pid`. It omits protocols that the kernel does not report.
 pub(crate) fn measure_socket_queues(pid: u32) -> u64 {
@@ -73,16 +79,49 @@ fn send_request(socket: &OwnedFd, request: &[u32], flags: libc::c_int) -> Option
 /// Returns whether a TCP socket at `local` would receive a segment from `peer`. A kernel without
 /// `CONFIG_INET_TCP_DIAG` finds none.
 pub(crate) fn has_tcp_socket(socket: &OwnedFd, local: SocketAddrV4, peer: SocketAddrV4) -> bool {
+    query_tcp_socket(socket, local, peer, &mut [0; HEADER_LENGTH]).is_some()
+}
+
+/// Returns how many bytes were written to the socket at `local` that has connected to `peer`. A FIN counts
+/// as one, and a concurrent acknowledgement can count twice. The kernel has no count after `FIN_WAIT1`.
+pub(crate) fn count_written_bytes(
+    socket: &OwnedFd,
+    local: SocketAddrV4,
+    peer: SocketAddrV4,
+) -> Option<u64> {
+    let mut buffer = [0; 1024];
+    let message = query_tcp_socket(socket, local, peer, &mut buffer)?;
+    let queue_length =
+        u32::from_le_bytes(*message.get(INTERNET_QUEUE_OFFSET + 4..)?.first_chunk()?);
+    let mut attributes = message.get(INTERNET_MESSAGE_LENGTH..)?;
+    loop {
+        let header = u32::from_le_bytes(*attributes.first_chunk()?);
+        if header >> 16 == INET_DIAG_INFO {
+            let field = attributes.get(ACKNOWLEDGED_COUNT_OFFSET..)?.first_chunk()?;
+            // The SYN counts as an acknowledged byte.
+            return Some(u64::from_le_bytes(*field).checked_sub(1)? + u64::from(queue_length));
+        }
+        attributes = attributes.get(((header & 0xffff) as usize).max(4).next_multiple_of(4)..)?;
+    }
+}
+
+/// Returns the part of the response after its header that fits into `buffer`.
+fn query_tcp_socket<'a>(
+    socket: &OwnedFd,
+    local: SocketAddrV4,
+    peer: SocketAddrV4,
+    buffer: &'a mut [u8],
+) -> Option<&'a [u8]> {
     // `struct inet_diag_req_v2`, with no cookie
     let mut request = [0; 14];
-    request[0] = (libc::AF_INET | libc::IPPROTO_TCP << 8).cast_unsigned();
+    request[0] =
+        (libc::AF_INET | libc::IPPROTO_TCP << 8).cast_unsigned() | 1 << (INET_DIAG_INFO - 1) << 16;
     request[2] = u32::from(local.port().to_be()) | u32::from(peer.port().to_be()) << 16;
     [request[3], request[7]] = [local, peer].map(|address| address.ip().to_bits().to_be());
     request[12..].fill(u32::MAX);
-    let mut header = [0; HEADER_LENGTH];
-    send_request(socket, &request, 0).is_some()
-        && recv(socket, &mut header[..], RecvFlags::DONTWAIT).is_ok()
-        && u32::from(header[4]) == SOCK_DIAG_BY_FAMILY
+    send_request(socket, &request, 0)?;
+    let (length, _) = recv(socket, &mut *buffer, RecvFlags::DONTWAIT).ok()?;
+    (buffer.get(HEADER_LENGTH..length)).filter(|_| u32::from(buffer[4]) == SOCK_DIAG_BY_FAMILY)
 }
 
 /// Returns the sums of the receive queues and of the send queues that `request` lists.

@@ -19,15 +19,18 @@ pub fn read_receipt_age(socket_fd: RawFd) -> io::Result<Duration> {
 
 /// Returns how many written bytes the peer has not acknowledged (`SIOCOUTQ`). A FIN counts as one.
 pub fn count_unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
+    read_queue_length(socket, libc::TIOCOUTQ)
+}
+
+/// Returns how many written bytes the kernel has not sent yet (`SIOCOUTQNSD`). A FIN counts as one.
+pub fn count_unsent_bytes(socket: impl AsFd) -> io::Result<usize> {
+    read_queue_length(socket, libc::SIOCOUTQNSD as libc::Ioctl)
+}
+
+fn read_queue_length(socket: impl AsFd, request: libc::Ioctl) -> io::Result<usize> {
     let mut byte_count: libc::c_uint = 0;
-    // SAFETY: this operation writes one integer, to `byte_count`, and changes no descriptor.
-    match unsafe {
-        libc::ioctl(
-            socket.as_fd().as_raw_fd(),
-            libc::TIOCOUTQ,
-            &raw mut byte_count,
-        )
-    } {
+    // SAFETY: each caller's `request` writes one integer, to `byte_count`, and changes no descriptor.
+    match unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), request, &raw mut byte_count) } {
         0 => Ok(byte_count as usize),
         _ => Err(io::Error::last_os_error()),
     }

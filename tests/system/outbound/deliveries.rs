@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -182,10 +182,79 @@ async fn revoke_running_handler(is_superseded: bool) {
     tokio::join!(invoke, revoke);
 }
 
-#[tokio::test]
-async fn lease_expiry_drops_the_bytes_of_an_ended_worker() {
-    let (cluster, upload) = start_upload(SINGLE_USE, &[]).await;
-    super::pause_host_until_its_lease_expires(&cluster).await;
+async fn expire_lease(cluster: &Cluster) {
+    super::pause_host_until_its_lease_expires(cluster).await;
     cluster.signal_node("host-0", Signal::CONT);
+    cluster.wait_until_no_worker_is_left().await;
+}
+
+/// Returns the body of the function error.
+async fn invoke_failing_handler(cluster: &Cluster, mut payload: Value) -> String {
+    payload["fails"] = true.into();
+    let client = cluster.get_client();
+    let response = client.invoke_function("client", "failing", payload).await;
+    assert!(response.is_function_error(), "{response:?}");
+    response.body
+}
+
+#[tokio::test]
+async fn lease_expiry_drops_the_uncommitted_bytes_of_an_ended_worker() {
+    let cluster = Cluster::start_default().await;
+    let listener = deploy_paced_function(&cluster, SINGLE_USE, 500).await;
+    let invoke = invoke_failing_handler(&cluster, json!({"action": "publish"}));
+    let (body, stream) = tokio::join!(invoke, accept_and_greet(&listener));
+    let byte_count = body.split(['<', '>']).nth(1).unwrap().parse().unwrap();
+    expire_lease(&cluster).await;
+    let upload = Upload { stream, byte_count };
     assert_upload_is_dropped(&cluster, upload, "the host's lease has ended").await;
+}
+
+#[tokio::test]
+async fn lease_expiry_drops_the_uncommitted_bytes_of_a_closed_connection() {
+    let cluster = Cluster::start_default().await;
+    let listener = deploy_paced_function(&cluster, "idle_timeout = '1h'", 500).await;
+    let byte_count = 500_000;
+    let payload = json!({"action": "close", "byte_count": byte_count});
+    invoke_failing_handler(&cluster, payload).await;
+    let (stream, _) = listener.accept().await.unwrap();
+    expire_lease(&cluster).await;
+    let upload = Upload { stream, byte_count };
+    assert_eq!(upload.read_after_stall().await, (false, RESET));
+}
+
+#[tokio::test]
+async fn committed_bytes_outlive_the_lease() {
+    let read_upload = async |settings, closes| {
+        let cluster = Cluster::start_default().await;
+        let listener = deploy_paced_function(&cluster, settings, 500).await;
+        let payload = json!({"action": "publish", "reads_input": true, "closes": closes});
+        let invoke = invoke_function(&cluster, "client", payload);
+        let (response, stream) = tokio::join!(invoke, accept_and_greet(&listener));
+        let byte_count = response.body.parse().unwrap();
+        expire_lease(&cluster).await;
+        Upload { stream, byte_count }.read_after_stall().await
+    };
+    let results = tokio::join!(
+        read_upload(SINGLE_USE, false),
+        read_upload("idle_timeout = '1h'", true),
+        read_upload("idle_timeout = '1h'", false)
+    );
+    assert_eq!(results, ((true, Ok(())), (true, Ok(())), (true, RESET)));
+}
+
+#[tokio::test]
+async fn lease_expiry_truncates_a_reused_connection_at_its_last_commit() {
+    let builder = Cluster::create_builder().add_arguments(&["--max-workers=1"]);
+    let cluster = builder.set_host_count(1).start_cluster().await;
+    let listener = deploy_paced_function(&cluster, "idle_timeout = '1h'", 500).await;
+    let payload = json!({"action": "append", "byte_count": 250_000});
+    for _ in 0..2 {
+        invoke_function(&cluster, "client", payload.clone()).await;
+    }
+    invoke_failing_handler(&cluster, payload).await;
+    let (stream, _) = listener.accept().await.unwrap();
+    expire_lease(&cluster).await;
+    let byte_count = 500_000;
+    let upload = Upload { stream, byte_count };
+    assert_eq!(upload.read_after_stall().await, (true, RESET));
 }

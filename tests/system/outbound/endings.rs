@@ -19,6 +19,13 @@ import socket
 import threading
 
 
+def find_write_error(data):
+    try:
+        connection.sendall(data)
+    except OSError as error:
+        return type(error).__name__
+
+
 def handler(event, context):
     global connection
     if event["action"] == "abandon":
@@ -29,6 +36,13 @@ def handler(event, context):
     if event["action"] == "close":
         with socket.create_connection(("api.example.test", 80)) as connection:
             connection.sendall(bytes(event["byte_count"]))
+        assert not event.get("fails")
+        return None
+    if event["action"] == "append":
+        if "connection" not in globals():
+            connection = socket.create_connection(("api.example.test", 80))
+        connection.sendall(bytes(event["byte_count"]))
+        assert not event.get("fails")
         return None
     if event["action"] == "reconnect":
         for _ in range(2):
@@ -55,6 +69,16 @@ def handler(event, context):
         connection.recv(1)
         os.kill(os.getpid(), signal.SIGSEGV)
         os._exit(1)
+    if event["action"] == "write_after_close":
+        assert connection.recv(1) == b""
+        connection.sendall(b"lost")
+        poller = select.poll()
+        poller.register(connection, select.POLLERR)
+        poller.poll(30_000)
+        return find_write_error(b"next")
+    if event["action"] == "write_without_reading":
+        connection.settimeout(40)
+        return find_write_error(bytes(64 << 20))
     if event["action"] == "cork":
         connection.sendall(b"amount_minor=12")
         if event["uses_option"]:
@@ -83,6 +107,7 @@ def handler(event, context):
             connection.close()
         if event.get("leaves_thread"):
             threading.Thread(target=threading.Event().wait, daemon=True).start()
+        assert not event.get("fails"), f"<{byte_count}>"
         if event["action"] == "publish":
             return byte_count
     print("the upload is blocked")
@@ -206,6 +231,29 @@ async fn reset_during_a_blocked_write_reaches_the_worker() {
         let (response, ()) = tokio::join!(invoke, reset);
         assert_eq!(response.parse_json(), "reset", "the reset was hidden");
     }
+}
+
+#[tokio::test]
+async fn second_write_to_a_closed_destination_fails() {
+    let (cluster, listener) = start_function("").await;
+    let invoke = invoke_function(&cluster, "client", json!({"action": "write_after_close"}));
+    let (response, ()) = tokio::join!(invoke, async { drop(listener.accept().await) });
+    assert_eq!(response.parse_json(), "BrokenPipeError");
+}
+
+#[tokio::test]
+async fn reset_ends_a_blocked_write_of_a_worker_with_unread_input() {
+    let (cluster, listener) = start_function("").await;
+    let fill_buffers_and_reset = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        let bytes = vec![0; 65_536];
+        while (timeout(Duration::from_secs(1), stream.write_all(&bytes)).await).is_ok() {}
+        stream.set_zero_linger().unwrap();
+    };
+    let payload = json!({"action": "write_without_reading"});
+    let invoke = invoke_function(&cluster, "client", payload);
+    let (response, ()) = tokio::join!(invoke, fill_buffers_and_reset);
+    assert_eq!(response.parse_json(), "ConnectionResetError");
 }
 
 #[tokio::test]

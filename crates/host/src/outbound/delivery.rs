@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use clonesafe_engine::count_unacknowledged_bytes;
 use tokio_util::sync::CancellationToken;
 
+use super::commit_offset::CommitOffset;
 use super::peer::Peer;
 
 pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -59,18 +60,40 @@ impl Delivery {
         self.bytes.extend_from_slice(bytes);
     }
 
-    /// Sends `earlier_bytes` first. Returns whether the destination has acknowledged everything.
-    pub async fn send_bytes(&mut self, upstream: &Peer, earlier_bytes: Bytes) -> bool {
+    /// Sends `earlier_bytes` first. Once `fence` completes, it sends nothing beyond `offset`. Returns the
+    /// cause if the destination has not acknowledged everything.
+    pub async fn send_bytes(
+        &mut self,
+        upstream: &Peer,
+        earlier_bytes: Bytes,
+        offset: &CommitOffset,
+        fence: impl Future<Output = &'static str>,
+    ) -> Result<(), &'static str> {
         self.reserve_bytes(count_unacknowledged_bytes(&upstream.stream).unwrap_or(0));
         let mut bytes = earlier_bytes.chain(std::mem::take(&mut self.bytes));
+        let total_count = upstream.count_written_bytes() + bytes.remaining() as u64;
         let send = async {
-            upstream.write_bytes(&mut bytes).await && upstream.wait_for_acknowledgement().await
+            offset.write_bytes(upstream, &mut bytes).await
+                && upstream.wait_for_acknowledgement().await
         };
-        let is_delivered = upstream.discard_input_during(send).await;
+        let is_delivered = tokio::select! {
+            biased;
+            cause = fence => {
+                upstream.discard_queue_at_close();
+                let send = offset.deliver_prefix(upstream, &mut bytes);
+                let is_delivered = upstream.discard_input_during(send).await;
+                self.is_complete &= offset.get_byte_count() >= total_count.max(1);
+                if is_delivered && upstream.count_acknowledged_bytes() < total_count {
+                    return Err(cause);
+                }
+                is_delivered
+            }
+            is_delivered = upstream.discard_input_during(send) => is_delivered,
+        };
         if is_delivered && self.is_complete {
             upstream.close_direction();
         }
-        is_delivered
+        is_delivered.then_some(()).ok_or("the connection failed")
     }
 
     fn reserve_bytes(&mut self, byte_count: usize) {

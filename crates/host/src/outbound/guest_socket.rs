@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Shutdown, SocketAddr};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use clonesafe_engine::ExitProbe;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::commit_offset::CommitOffset;
 use super::delivery::Delivery;
 use super::peer::{BUFFER_BYTES, Peer};
 
@@ -18,6 +19,9 @@ const MAX_FINAL_BYTES: usize = 16 << 20;
 
 pub struct GuestSocket {
     pub peer: Peer,
+    pub commit_offset: Arc<CommitOffset>,
+    /// The bytes that [`Self::read_bytes`] has returned.
+    read_count: AtomicU64,
     /// Keeps the guest's socket open after the worker's end. If it has unread input, closing it
     /// discards its unsent bytes. Dropped after `peer`, whose reset ends any wait for `SO_LINGER`.
     guest_end: OnceLock<std::net::TcpStream>,
@@ -36,6 +40,8 @@ impl GuestSocket {
     ) -> Self {
         Self {
             peer,
+            commit_offset: Arc::default(),
+            read_count: AtomicU64::new(0),
             guest_end: OnceLock::new(),
             exit_probe,
             delivery_sender: Mutex::new(Some(sender)),
@@ -55,11 +61,21 @@ impl GuestSocket {
                 Some(bytes) if bytes.is_empty() && self.has_died() => {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
-                Some(bytes) => return Ok(bytes),
+                Some(bytes) => {
+                    (self.read_count).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                    return Ok(bytes);
+                }
                 None => {}
             }
         }
         std::future::pending().await
+    }
+
+    /// Returns how many bytes the host's kernel has received. Call it before [`Self::start_delivery`].
+    pub fn count_received_bytes(&self) -> u64 {
+        let _sender = self.delivery_sender.lock();
+        let queue_length = rustix::io::ioctl_fionread(&self.peer.stream).unwrap_or(0);
+        self.read_count.load(Ordering::Relaxed) + queue_length
     }
 
     /// Returns what [`read_addresses`] returns for the guest's socket.

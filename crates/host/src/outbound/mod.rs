@@ -3,6 +3,7 @@
 //! The sandbox has one listener for each destination in the manifest, and no other route. The host
 //! completes a handshake there once it has connected to the destination, and then relays the bytes.
 
+mod commit_offset;
 mod connection;
 mod delivery;
 mod guest_socket;
@@ -29,8 +30,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use self::commit_offset::OffsetUpdate;
 use self::connection::{Connection, Handshake};
 pub use self::delivery::PendingDeliveries;
 use self::delivery::{DELIVERY_TIMEOUT, Delivery};
@@ -100,6 +103,7 @@ pub struct Outbound {
     /// Set unless `routes` is empty.
     handshake_socket: Option<Arc<AsyncFd<HandshakeSocket>>>,
     epoch: Arc<Epoch>,
+    fence: CancellationToken,
     is_open: bool,
     /// Set for a clone of the clone check, with one element for each route.
     recordings: Option<Vec<Arc<Recording>>>,
@@ -132,6 +136,7 @@ impl Outbound {
                 .collect(),
             handshake_socket: endpoints.handshake_socket.take().map(Arc::new),
             epoch: epoch.clone(),
+            fence: CancellationToken::new(),
             is_open: is_injected("skip_outbound_gate"),
             recordings: None,
             relays: JoinSet::new(),
@@ -205,11 +210,10 @@ impl Outbound {
     /// left open end with a reset, since their data may be incomplete.
     pub fn start_deliveries(&mut self, may_be_writing: bool) {
         // Nothing depends on the side effects of probes.
-        if !self.epoch.is_live()
-            || self.recordings.is_some()
-            || is_injected("skip_outbound_delivery")
-        {
-            return self.reset_connections();
+        if self.recordings.is_some() || is_injected("skip_outbound_delivery") {
+            self.is_open = false;
+            self.connections.clear();
+            return self.relays.abort_all();
         }
         self.drain_backlogs();
         self.abort_handshakes(|_| true);
@@ -231,11 +235,32 @@ impl Outbound {
         self.relays.detach_all();
     }
 
-    /// Resets all present and later connections on both sides, and drops their unsent bytes.
+    /// Includes all that the guest has written in each connection's commit offset. Call it when a
+    /// handler has succeeded, and check the lease again before the commit.
+    pub fn advance_commit_offsets(&mut self) -> OffsetUpdate {
+        let mut update = OffsetUpdate::default();
+        if !self.connections.iter().all(Connection::is_accepted) {
+            self.drain_backlogs();
+        }
+        for connection in &self.connections {
+            if let (Some(guest), Some(socket)) =
+                (connection.guest.upgrade(), &self.handshake_socket)
+            {
+                let byte_count = (socket.get_ref().count_written_bytes(&connection.syn))
+                    .unwrap_or_else(|| guest.count_received_bytes());
+                if self.epoch.is_live() {
+                    update.advance_offset(guest.commit_offset.clone(), byte_count);
+                }
+            }
+        }
+        update
+    }
+
+    /// Resets all present and later connections on both sides, and drops their unsent bytes beyond the
+    /// commit offset. A connection with unsent bytes before that offset waits for the worker's end.
     pub fn reset_connections(&mut self) {
         self.is_open = false;
-        self.connections.clear();
-        self.relays.abort_all();
+        self.fence.cancel();
     }
 
     async fn receive_segment(
@@ -368,6 +393,7 @@ impl Outbound {
             guest,
             epoch: self.epoch.clone(),
             revocation: self.routes.deliveries.revocation.clone(),
+            fence: self.fence.child_token(),
             recording: (self.recordings.as_ref()).map(|recordings| recordings[index].clone()),
             target: self.routes.targets[index].1.clone(),
             worker_end: Some(worker_end),

@@ -1,28 +1,40 @@
 //! One of a relay's two sockets. Dropping it resets the connection, unless its direction is closed.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use clonesafe_engine::count_unacknowledged_bytes;
+use clonesafe_engine::{count_unacknowledged_bytes, count_unsent_bytes};
 use clonesafe_transport::Backoff;
 use rustix::net::{Shutdown, sockopt};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 pub const BUFFER_BYTES: usize = 32 * 1024;
+
+/// For the state of a send queue, for which the kernel has no event.
+pub fn create_poll_backoff() -> Backoff {
+    Backoff::new(Duration::from_millis(1), Duration::from_millis(100))
+}
 
 pub struct Peer {
     pub stream: TcpStream,
     /// A socket reports its error once. After that, a read sees an orderly end.
     is_reset: AtomicBool,
+    written_count: AtomicU64,
+    has_written_fin: AtomicBool,
 }
 
 impl Peer {
     pub fn new(stream: TcpStream) -> Self {
         let _ = (stream.set_zero_linger(), stream.set_nodelay(true));
-        let is_reset = AtomicBool::new(false);
-        Self { stream, is_reset }
+        Self {
+            stream,
+            is_reset: AtomicBool::new(false),
+            written_count: AtomicU64::new(0),
+            has_written_fin: AtomicBool::new(false),
+        }
     }
 
     /// Returns the next bytes, or none at an orderly end. An idle connection holds no buffer.
@@ -56,7 +68,10 @@ impl Peer {
         while bytes.has_remaining() {
             let result = self.stream.writable().await;
             match result.and_then(|()| self.stream.try_write(bytes.chunk())) {
-                Ok(length) => bytes.advance(length),
+                Ok(length) => {
+                    bytes.advance(length);
+                    (self.written_count).fetch_add(length as u64, Ordering::Relaxed);
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => {
                     // EPIPE means that the peer's FIN came before its reset.
@@ -69,12 +84,54 @@ impl Peer {
         true
     }
 
-    /// Returns false if the connection fails before the peer has acknowledged all bytes. The kernel
-    /// has no event for an empty send queue.
-    pub async fn wait_for_acknowledgement(&self) -> bool {
-        let mut backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(100));
+    pub fn count_written_bytes(&self) -> u64 {
+        self.written_count.load(Ordering::Relaxed)
+    }
+
+    /// A FIN counts as one.
+    pub fn count_acknowledged_bytes(&self) -> u64 {
+        let fin_count = u64::from(self.has_written_fin.load(Ordering::Relaxed));
+        let queue_length = count_unacknowledged_bytes(&self.stream).unwrap_or(0);
+        (self.count_written_bytes() + fin_count).saturating_sub(queue_length as u64)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.stream.peer_addr().is_ok()
+    }
+
+    /// Returns whether the kernel has unsent bytes, which a reset would discard.
+    pub fn is_transmitting(&self) -> bool {
+        count_unsent_bytes(&self.stream).is_ok_and(|length| length > 0) && self.is_connected()
+    }
+
+    pub async fn wait_for_transmission(&self) {
+        let mut backoff = create_poll_backoff();
+        while self.is_transmitting() {
+            backoff.wait_for_retry().await;
+        }
+    }
+
+    /// Returns once the peer has acknowledged no byte for `duration`.
+    pub async fn wait_for_stall(&self, duration: Duration) {
         loop {
-            let is_connected = self.stream.peer_addr().is_ok();
+            let previous_count = self.count_acknowledged_bytes();
+            tokio::time::sleep(duration).await;
+            if self.count_acknowledged_bytes() == previous_count {
+                return;
+            }
+        }
+    }
+
+    /// After the peer's FIN, a read no longer reports its reset.
+    pub async fn wait_for_error(&self) {
+        let _ = self.stream.ready(Interest::ERROR).await;
+    }
+
+    /// Returns false if the connection fails before the peer has acknowledged all bytes.
+    pub async fn wait_for_acknowledgement(&self) -> bool {
+        let mut backoff = create_poll_backoff();
+        loop {
+            let is_connected = self.is_connected();
             match count_unacknowledged_bytes(&self.stream) {
                 Ok(0) => return true,
                 Ok(_) if is_connected => backoff.wait_for_retry().await,
@@ -102,6 +159,7 @@ impl Peer {
 
     pub fn close_direction(&self) {
         let _ = sockopt::set_socket_linger(&self.stream, None);
-        let _ = rustix::net::shutdown(&self.stream, Shutdown::Write);
+        let result = rustix::net::shutdown(&self.stream, Shutdown::Write);
+        (self.has_written_fin).fetch_or(result.is_ok(), Ordering::Relaxed);
     }
 }

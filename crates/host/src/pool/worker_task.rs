@@ -300,7 +300,10 @@ impl WorkerTask {
         if request.options.is_read_only() {
             self.record_phase(Phase::Handler, delivered_at.elapsed());
             let outcome = self.roll_back_execution(request, output.transaction).await;
-            return Some(outcome.unwrap_or_else(|| self.conclude_read(response)));
+            return Some(outcome.unwrap_or_else(|| {
+                output.offset_update.keep_offsets();
+                self.conclude_read(response)
+            }));
         }
         let mut item = CommitItem {
             key: Some(request.key.clone()),
@@ -339,6 +342,11 @@ impl WorkerTask {
             }
         };
         self.record_phase(Phase::Commit, submitted_at.elapsed());
+        if outcome.may_have_committed(response.generation) {
+            output.offset_update.keep_offsets();
+        } else {
+            drop(output.offset_update);
+        }
         Some(self.conclude_request(request, response, outcome))
     }
 

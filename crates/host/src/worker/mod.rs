@@ -32,7 +32,7 @@ use tokio_util::sync::WaitForCancellationFutureOwned;
 use crate::convert_to_unix_ms;
 use crate::guest::{Call, ConnectionId, HandlerResult, Response, ServerError, Session};
 use crate::lease::{Grant, GrantError};
-use crate::outbound::Outbound;
+use crate::outbound::{OffsetUpdate, Outbound};
 use crate::version::{PendingRoute, Version};
 
 pub const SQL_ERROR_TYPE: &str = "Function.SqlTransactionFailed";
@@ -113,6 +113,8 @@ pub struct HandlerOutput {
     pub messages: Vec<StagedMessage>,
     /// Set if the handler has sent SQL. Dropping it rolls that back.
     pub transaction: Option<UsedTransaction>,
+    /// Until it is dropped, a fence does not drop the outbound bytes that preceded `result`.
+    pub offset_update: OffsetUpdate,
 }
 
 pub struct Worker {
@@ -466,6 +468,10 @@ impl Worker {
                     entries, messages, ..
                 }) => {
                     self.apply_input(Input::Finished)?;
+                    let offset_update = match result {
+                        HandlerResult::Response(_) => self.outbound.advance_commit_offsets(),
+                        HandlerResult::Error(_) => OffsetUpdate::default(),
+                    };
                     if self.is_terminated() {
                         self.outbound.start_deliveries(false);
                     } else {
@@ -479,6 +485,7 @@ impl Worker {
                         entries,
                         messages,
                         transaction: None,
+                        offset_update,
                     });
                     if requests_next && !self.is_terminated() {
                         self.apply_input(Input::Polled)?;
