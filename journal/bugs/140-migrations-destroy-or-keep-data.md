@@ -16,7 +16,10 @@ A column such as `schema_version` made a default of `'public'` count as the sche
 
 `migration_is_repeated_after_a_lock_timeout_only_if_it_used_no_sequence` expected the values that a failed `setval` left. It now expects them to be undone.
 
-**Open.** `setval` is found in the file's text and in routines that it names. One in a trigger, behind a second routine or on another role's sequence stays after a rollback. Locking all sequences in every
-migration would stop all inserts for a whole backfill. A `'public'` that reaches a schema lookup through a variable, a table or another routine is not found.
+A `setval` in a trigger or behind a second routine stayed too. A recursive query now follows routines, triggers, defaults, checks, views, partitions and cascading foreign keys from each stored `setval` to the script
+(`rollback_undoes_indirect_setval`). A table counts only in a statement that can fire its trigger, because locking all sequences in every migration would stop all inserts for a whole backfill
+(`script_that_reaches_no_setval_locks_no_sequence`). Such a script is repeated after a lock timeout, since its rollback is complete.
+
+**Open.** A `setval` on another role's sequence, or behind a computed name of a routine or table, stays after a rollback. A `'public'` that reaches a schema lookup through a variable, a table or another routine is not found.
 
 **Cost.** A file with `setval` blocks `nextval` on that sequence until its end, or on all of the role's if it computes the name. `CLOSE ALL` in a file fails it.

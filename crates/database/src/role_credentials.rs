@@ -16,8 +16,13 @@ const LOGIN_SQL: &str = "
     SELECT function_name, role_name, encrypted_credentials, suspended_until > now() AS is_suspended,
         current_setting('synchronous_commit') AS commit_mode,
         pg_has_role(role_name, current_user, 'MEMBER') OR has_table_privilege(
-            role_name, 'clonesafe.sql_functions', 'SELECT, INSERT, UPDATE') AS is_privileged
-    FROM clonesafe.sql_functions WHERE function_name = $1 AND encrypted_credentials IS NOT NULL";
+            role_name, 'clonesafe.sql_functions', 'SELECT, INSERT, UPDATE') AS is_privileged,
+        is_restored_cell AND clonesafe.is_cell_outdated() AS awaits_catalog,
+        (SELECT migration_count FROM clonesafe.placements
+            WHERE is_restored_cell AND function_name = $1 AND migration_count > 0) AS required_migration_count
+    FROM clonesafe.sql_functions, (SELECT EXISTS (
+        SELECT FROM clonesafe.cell, clonesafe.history WHERE cell_index > 0 AND restored_at_us > 0) AS is_restored_cell) AS cell
+    WHERE function_name = $1 AND encrypted_credentials IS NOT NULL";
 const CREDENTIALS_SQL: &str = "
     SELECT function_name, encrypted_credentials FROM clonesafe.sql_functions
     WHERE encrypted_credentials IS NOT NULL";
@@ -36,6 +41,10 @@ pub struct RoleLogin {
     pub is_privileged: bool,
     /// The role has recently taken a lock of the runner.
     pub is_suspended: bool,
+    /// The database is a restored cell, whose `required_migration_count` is still that of its backup.
+    pub awaits_catalog: bool,
+    /// In a restored cell, the number of migrations that the function had according to the catalog.
+    pub required_migration_count: Option<i32>,
 }
 
 impl Database {
@@ -79,7 +88,22 @@ impl Database {
             commit_mode: row.get("commit_mode"),
             is_privileged: row.get("is_privileged"),
             is_suspended: row.get("is_suspended"),
+            awaits_catalog: row.get("awaits_catalog"),
+            required_migration_count: row.get("required_migration_count"),
         }))
+    }
+
+    /// Call it on the catalog's database, after the function's cell has applied `migration_count` migrations.
+    pub async fn record_migration_count(
+        &self,
+        function_name: &str,
+        migration_count: usize,
+    ) -> Result<(), DatabaseError> {
+        let migration_count = i32::try_from(migration_count).unwrap_or(i32::MAX);
+        let parameters = parameters![function_name.to_owned(), migration_count];
+        let procedure_name = "clonesafe.record_migration_count";
+        let call = self.call_procedure(procedure_name, parameters, WRITE_TIMEOUT);
+        call.await.map(drop)
     }
 
     /// Encrypts each role's credentials with the current secret key.

@@ -214,4 +214,7 @@ pub struct MigrationReport {
     pub schema_name: String,
     /// The migrations that this request has applied.
     pub applied_names: Vec<String>,
+    /// The size of the function's history, including `applied_names`.
+    #[serde(skip)]
+    pub migration_count: usize,
 }

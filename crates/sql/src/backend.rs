@@ -17,6 +17,7 @@ use crate::wire::{read_first_column, write_query};
 use crate::{ServerError, SqlError};
 
 const READ_BYTES: usize = 16 * 1024;
+const UNDEFINED_TABLE_CODE: &str = "42P01";
 const EXIT_TIMEOUT: Duration = Duration::from_millis(200);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -105,6 +106,29 @@ impl Backend {
         let rows = database.query_rows(VISIBILITY_SQL, identity, VISIBILITY_TIMEOUT);
         self.is_server_checked = !rows.await?.is_empty();
         Ok(())
+    }
+
+    /// A restore of one cell can undo migrations on which the catalog's current version depends.
+    pub(crate) async fn check_migration_count(&mut self) -> Result<(), SqlError> {
+        if self.login.awaits_catalog {
+            return Err(SqlError::OutdatedCell);
+        }
+        let Some(required_count) = self.login.required_migration_count else {
+            return Ok(());
+        };
+        let rows = match self.run_query("SELECT 1 FROM clonesafe_migrations").await {
+            Err(SqlError::Server(error)) if error.code == UNDEFINED_TABLE_CODE => Vec::new(),
+            result => result?,
+        };
+        match i32::try_from(rows.len()) {
+            Ok(applied_count) if applied_count < required_count => {
+                Err(SqlError::MissingMigrations {
+                    applied_count,
+                    required_count,
+                })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Runs `text` as a simple query, and returns the first column of its rows.

@@ -9,6 +9,16 @@ use crate::ServerError;
 pub enum SqlError {
     #[error("the function has no database role; run `clonesafe migrate` in its directory")]
     NoRole,
+    #[error("the function's cell was restored, and waits for the catalog")]
+    OutdatedCell,
+    #[error(
+        "the function's cell was restored, and its schema has {applied_count} of {required_count} \
+         migrations; run `clonesafe migrate` in its directory"
+    )]
+    MissingMigrations {
+        applied_count: i32,
+        required_count: i32,
+    },
     #[error("the role {0} has access to the runner's tables; revoke that access")]
     PrivilegedRole(String),
     #[error(

@@ -58,6 +58,11 @@ pub enum MigrationError {
          or keep both files to run the script again"
     )]
     Renumbered(String, String),
+    #[error(
+        "migration {0} may be an edited copy of {1}, which is applied, no longer exists and has the same \
+         first number or description. Restore {1} as it was applied; {0} then runs as a new migration"
+    )]
+    Replaced(String, String),
     #[error("migration {name} failed and was rolled back: {message} (SQLSTATE {code})")]
     Script {
         name: String,
@@ -124,6 +129,7 @@ pub async fn apply_migrations<Verdict: Future<Output = bool>>(
     let mut report = MigrationReport {
         schema_name: backend.login.role_name.clone(),
         applied_names: Vec::new(),
+        migration_count: 0,
     };
     let wait_for_refusal = async {
         while is_permitted().await {
@@ -137,7 +143,10 @@ pub async fn apply_migrations<Verdict: Future<Output = bool>>(
                 return Err(MigrationError::NotPermitted);
             }
             match run_next_step(&mut backend, &scripts, &mut report.applied_names).await? {
-                StepOutcome::NoStep => break,
+                StepOutcome::NoStep { record_count } => {
+                    report.migration_count = record_count;
+                    break;
+                }
                 StepOutcome::Committed => retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT,
                 StepOutcome::Repeatable(error) if Instant::now() > retry_deadline => {
                     return Err(error);
@@ -190,7 +199,9 @@ async fn create_role(
 }
 
 enum StepOutcome {
-    NoStep,
+    NoStep {
+        record_count: usize,
+    },
     Committed,
     /// The step was rolled back whole, because of a lock or a concurrent run.
     Repeatable(MigrationError),
@@ -208,7 +219,10 @@ async fn run_next_step(
         !matches!(step, Step::Apply(script) if applied_names.iter().any(|name| name == script.name))
     });
     let (name, transaction, new_script) = match steps.first() {
-        None => return Ok(StepOutcome::NoStep),
+        None => {
+            let record_count = history.len();
+            return Ok(StepOutcome::NoStep { record_count });
+        }
         Some(&Step::Rename { old_name, new_name }) => {
             let transaction = format_renaming(old_name, new_name, history.len());
             (new_name, transaction, None)

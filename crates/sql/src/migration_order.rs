@@ -139,12 +139,14 @@ pub(crate) fn list_steps<'a>(
         if let Some(last_name) = last_name.filter(|name| version <= parse_version(name)) {
             return Err(MigrationError::Order(name, last_name.to_owned()));
         }
-        // The file was renamed and edited at once, or an earlier release has not recorded its renaming.
+        // The file may have been renamed and edited at once, or an earlier release has not recorded its renaming.
+        let description = strip_version(script.name.trim_end_matches(".sql"));
         if let Some((_, old_name)) = missing_records.iter().find(|(_, old_name)| {
             parse_version(old_name).first() == version.first()
-                && strip_version(old_name) == strip_version(script.name)
+                || !description.is_empty()
+                    && strip_version(old_name.trim_end_matches(".sql")) == description
         }) {
-            return Err(MigrationError::Changed(format!("{old_name}, now {name},")));
+            return Err(MigrationError::Replaced(name, (*old_name).to_owned()));
         }
         last_name = Some(script.name);
         steps.push(Step::Apply(script));
@@ -191,8 +193,11 @@ mod tests {
             ("1_a 2_refnud=x", "1_a 2_refund=x 3_a", "3_a"),
             ("1_a 1_b=x", "1_a 1.1_b=x", ""),
             ("1_a=x", "1_a=y", r#"Changed("1_a")"#),
-            ("1.1_a=x", "1.2_a=y", r#"Changed("1.1_a, now 1.2_a,")"#),
-            ("1.1_a=x", "1.2_b=y", "1.2_b"),
+            ("1.1_a=x", "1.2_a=y", r#"Replaced("1.2_a", "1.1_a")"#),
+            ("1.1_a=x", "1.2_b=y", r#"Replaced("1.2_b", "1.1_a")"#),
+            ("1_a=x", "2_a=y", r#"Replaced("2_a", "1_a")"#),
+            ("1_a=x", "2_b=y", "2_b"),
+            ("1.sql=x", "2.sql=y", "2.sql"),
             ("1.1_a=x", "1.2_b 1.3_a=x", r#"Order("1.2_b", "1.3_a")"#),
             ("1_a=x", "2_a=x", r#"Renumbered("2_a", "1_a")"#),
             ("1_a=x", "1_b=y", r#"Order("1_b", "1_a")"#),

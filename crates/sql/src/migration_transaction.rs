@@ -13,6 +13,8 @@ use crate::migration_order::Script;
 const SNAPSHOT_SQL: &str = include_str!("snapshot_tables.sql");
 const DATA_LOSS_CHECK_SQL: &str = include_str!("check_data_loss.sql");
 const SEQUENCE_PROTECTION_SQL: &str = include_str!("protect_sequences.sql");
+const SEQUENCE_SELECTION_SQL: &str = include_str!("select_sequences.sql");
+const REACHES_SETVAL_SQL: &str = include_str!("reaches_setval.sql");
 const MIGRATION_SQL: &str = include_str!("run_migration.sql");
 
 /// The lock excludes every concurrent run. One that has added a row since this run checked the order
@@ -24,10 +26,16 @@ const HISTORY_CHECK_SQL: &str = "BEGIN
     END IF;
 END";
 
-/// Whether the script names a routine that can call `setval` on any sequence.
-const SETVAL_ROUTINE_SQL: &str = "EXISTS (SELECT FROM pg_proc AS routine
-    WHERE pg_has_role(proowner, 'MEMBER') AND strpos(lower(:script), lower(proname)) > 0
-        AND coalesce(pg_get_function_sqlbody(routine.oid), prosrc) ~* 'setval')";
+/// Selects the regular expression for a use of a row of `callers` in [`REACHES_SETVAL_SQL`]: its
+/// name, in a statement that has one of its verbs.
+const CALLER_PATTERN_SQL: &str = r"
+    SELECT format(CASE verbs WHEN '' THEN '%2$s' ELSE '\m(%1$s)\M[^;]*%2$s|%2$s[^;]*\m(%1$s)\M' END,
+        verbs, '(?<!\w)' || regexp_replace(name, '\W', '\\\&', 'g') || '(?!\w)')
+    FROM (
+        SELECT proname FROM routines WHERE catalog_id = 'pg_proc'::regclass AND oid = object_id
+        UNION ALL
+        SELECT relname FROM pg_class WHERE catalog_id = 'pg_class'::regclass AND oid = object_id
+            AND has_schema_privilege(relnamespace, 'USAGE')) AS names (name)";
 
 /// The server reads these once for each top-level statement or `EXECUTE`, or the runner limits them.
 const SEGMENT_SETTINGS: [&str; 3] = [
@@ -46,10 +54,12 @@ pub(crate) fn format_transaction(script: &Script, text: &str, record_count: usiz
     if is_injected("allow_migration_commit") {
         return format!("{insert}; {text}");
     }
+    let protection = format_block(SEQUENCE_PROTECTION_SQL, "");
+    let condition = REACHES_SETVAL_SQL.replace(":pattern", CALLER_PATTERN_SQL);
     let mut prologue = vec![
         format_history_check(record_count),
         insert,
-        format_block(&format_protection(SETVAL_ROUTINE_SQL), text),
+        format_block(&format_selection(&condition), text),
     ];
     // A deferred trigger can delete rows and wait for locks too.
     let mut epilogue = vec!["SET CONSTRAINTS ALL IMMEDIATE".to_owned()];
@@ -57,18 +67,18 @@ pub(crate) fn format_transaction(script: &Script, text: &str, record_count: usiz
         prologue.push(format_block(SNAPSHOT_SQL, ""));
         epilogue.push(format_block(DATA_LOSS_CHECK_SQL, ""));
     }
-    let segments = split_segments(text).into_iter().map(|segment| {
-        let protection = match mentions_name(segment, "setval") {
-            true => {
-                let condition = format_setval_condition(segment);
-                format!("DO {}", quote_with_dollars(&format_protection(&condition)))
-            }
-            false => String::new(),
-        };
-        format!("{protection};{segment}\n;SELECT")
-    });
-    let steps = [prologue.join(";")].into_iter().chain(segments);
-    let steps = steps.chain([epilogue.join(";")]);
+    let mut steps = vec![prologue.join(";"), protection.clone()];
+    for segment in split_segments(text) {
+        if mentions_name(segment, "setval") {
+            let selection = format_selection(&format_setval_condition(segment));
+            steps.extend([
+                format!("DO {}", quote_with_dollars(&selection)),
+                protection.clone(),
+            ]);
+        }
+        steps.push(format!("{segment}\n;SELECT"));
+    }
+    let steps = steps.into_iter().chain([epilogue.join(";")]);
     Vec::from_iter(steps.map(|step| format_block(MIGRATION_SQL, &step))).join(";")
 }
 
@@ -85,8 +95,8 @@ fn format_history_check(record_count: usize) -> String {
     format_block(HISTORY_CHECK_SQL, &record_count.to_string())
 }
 
-fn format_protection(condition: &str) -> String {
-    SEQUENCE_PROTECTION_SQL.replace(":condition", condition)
+fn format_selection(condition: &str) -> String {
+    SEQUENCE_SELECTION_SQL.replace(":condition", condition)
 }
 
 /// Returns the condition on `seqrelid` that selects each sequence which `statement` may pass to `setval`.
@@ -115,7 +125,7 @@ fn format_setval_condition(statement: &str) -> String {
                 && is_plain(column) =>
             {
                 Some(format!(
-                    "pg_get_serial_sequence({}, {})",
+                    "CASE WHEN to_regclass({0}) IS NOT NULL THEN pg_get_serial_sequence({0}, {1}) END",
                     quote(table),
                     quote(column)
                 ))
@@ -139,7 +149,10 @@ pub(crate) fn has_legacy_quote_escape(text: &str) -> bool {
         let statement = &text[range];
         let last_word = Lexer::new(statement.as_bytes()).last().map(convert_token);
         mentions_name(statement, "standard_conforming_strings")
-            && !matches!(last_word.as_deref(), Some("on" | "'on'" | "true"))
+            && !matches!(
+                last_word.as_deref(),
+                Some("on" | "'on'" | "true" | "default" | "standard_conforming_strings")
+            )
     };
     let is_escaped = |prefix: &str| (prefix.len() - prefix.trim_end_matches('\\').len()) % 2 == 1;
     text.split('\'').any(is_escaped) && split_statements(text.as_bytes()).any(turns_setting_off)
@@ -169,14 +182,23 @@ fn split_segments(text: &str) -> Vec<&str> {
     segments
 }
 
-/// Returns whether `text` has `name` outside comments, as in a routine's body or another string.
+/// Returns whether `text` has the word `name` outside comments, as in a routine's body or another string.
 fn mentions_name(text: &str, name: &str) -> bool {
     Lexer::new(text.as_bytes()).any(|token| has_name(token, name))
 }
 
 fn has_name(token: Token, name: &str) -> bool {
-    matches!(token, Word(bytes) | QuotedIdentifier(bytes) | Literal(bytes)
-        if bytes.windows(name.len()).any(|part| part.eq_ignore_ascii_case(name.as_bytes())))
+    let (Word(bytes) | QuotedIdentifier(bytes) | Literal(bytes)) = token else {
+        return false;
+    };
+    let is_word_byte = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+    bytes.windows(name.len()).enumerate().any(|(index, part)| {
+        let (before, after) = (&bytes[..index], &bytes[index + name.len()..]);
+        part.eq_ignore_ascii_case(name.as_bytes())
+            && !after.first().is_some_and(is_word_byte)
+            // An escape such as `\n` ends with a letter.
+            && (matches!(before, [.., b'\\', _]) || !before.last().is_some_and(is_word_byte))
+    })
 }
 
 /// Returns a `DO` statement whose body is `template`, with `statements` as its literal `:script`.

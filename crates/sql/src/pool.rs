@@ -175,6 +175,7 @@ impl BackendPool {
             let mut backend =
                 Backend::open(&self.database, &ring, function_name, BACKEND_OPTIONS).await?;
             backend.check_server(&self.database).await?;
+            backend.check_migration_count().await?;
             Ok::<_, SqlError>(backend)
         };
         let backend = timeout(OPEN_TIMEOUT, open).await;

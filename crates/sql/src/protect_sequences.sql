@@ -4,8 +4,8 @@ DECLARE
     sequence record;
 BEGIN
     FOR sequence IN
-        SELECT seqrelid::regclass AS name, seqcache FROM pg_sequence JOIN pg_class ON oid = seqrelid
-        WHERE pg_has_role(relowner, 'USAGE') AND relpersistence <> 't' AND (:condition) ORDER BY oid
+        SELECT seqrelid::regclass AS name, seqcache FROM pg_sequence
+        WHERE seqrelid = ANY (current_setting('clonesafe.selected_sequence_ids')::oid[]) ORDER BY seqrelid
     LOOP
         EXECUTE format('ALTER SEQUENCE %s CACHE %s', sequence.name, sequence.seqcache);
     END LOOP;

@@ -10,10 +10,11 @@ BEGIN
     EXECUTE :script;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     -- nextval and setval lock their sequence for the top-level transaction, so the lock outlasts this block.
-    -- A sequence that an earlier segment has created is rolled back whole.
+    -- A sequence that an earlier segment has created, or that was protected before its first use, is rolled back whole.
     SELECT min(relname) INTO sequence_name FROM pg_locks JOIN pg_class ON pg_class.oid = relation
     WHERE pid = pg_backend_pid() AND relkind = 'S' AND mode = 'RowExclusiveLock'
-        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND age(pg_attribute.xmin) > 0);
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND age(pg_attribute.xmin) > 0)
+        AND (relation = ANY (nullif(current_setting('clonesafe.restorable_sequence_ids', true), '')::oid[])) IS NOT TRUE;
     IF sequence_name IS NOT NULL THEN
         RAISE SQLSTATE 'CSSQ0' USING MESSAGE = quote_ident(sequence_name);
     END IF;

@@ -204,15 +204,11 @@ async fn migration_is_repeated_after_a_lock_timeout_only_if_it_used_no_sequence(
     client.batch_execute(sql).await.unwrap();
     for (statement, expected_value) in [
         ("SELECT nextval('numbers')", 1_i64),
-        ("SELECT setval('numbers', last_value + 10) FROM numbers", 1),
-        (
-            "SELECT setval('numbers', last_value + 10, false) FROM numbers",
-            1,
-        ),
         (
             "-- clonesafe: allow-data-loss\nSELECT nextval('numbers')",
             2,
         ),
+        ("SELECT nextval('numbers'); SELECT setval('numbers', 50)", 3),
     ] {
         let script = format!("{statement}; ALTER TABLE queue ADD amount integer");
         let message = runner.apply_script(&script).await.unwrap_err();

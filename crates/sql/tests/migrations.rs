@@ -164,6 +164,92 @@ async fn rollback_undoes_setval() {
     assert_eq!(runner.count_rows(sql).await, 1);
 }
 
+const INDIRECT_SETVAL: (&str, &str) = (
+    "2.sql",
+    "CREATE FUNCTION start_year() RETURNS bigint RETURN setval('notes_id_seq', 1, false);
+    CREATE FUNCTION close_year() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN start_year(); END';
+    CREATE FUNCTION on_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM close_year(); RETURN NULL; END';
+    CREATE TABLE years (id integer) PARTITION BY LIST (id);
+    CREATE TABLE other_years PARTITION OF years DEFAULT;
+    CREATE TRIGGER started AFTER INSERT ON other_years FOR EACH ROW EXECUTE FUNCTION on_change();
+    CREATE PROCEDURE add_year() LANGUAGE sql AS 'INSERT INTO years VALUES (1)';
+    CREATE TABLE books (id integer PRIMARY KEY); INSERT INTO books VALUES (1);
+    CREATE TABLE pages (book_id integer REFERENCES books ON DELETE CASCADE); INSERT INTO pages VALUES (1);
+    CREATE TRIGGER removed AFTER DELETE ON pages FOR EACH ROW EXECUTE FUNCTION on_change();
+    CREATE VIEW \"first (id)\" AS SELECT close_year();
+    CREATE TABLE resets (id bigint DEFAULT setval('notes_id_seq', 1, false))",
+);
+
+#[tokio::test]
+async fn rollback_undoes_indirect_setval() {
+    let runner = Runner::start_database().await;
+    for statement in [
+        "SELECT close_year()",
+        "INSERT INTO other_years VALUES (1)",
+        "insert into fn_pay.YEARS values (1)",
+        "CALL add_year()",
+        "DELETE FROM books",
+        "TABLE \"first (id)\"",
+        "INSERT INTO resets DEFAULT VALUES",
+    ] {
+        let script = format!("{statement}; SELECT 1 / 0");
+        let files = [SCHEMA, INDIRECT_SETVAL, ("3.sql", &script)];
+        let message = runner.apply_files(&files).await.unwrap_err();
+        assert!(
+            message.contains("3.sql") && message.contains("22012"),
+            "{message}"
+        );
+        let sql = "SELECT FROM fn_pay.notes_id_seq WHERE is_called";
+        assert_eq!(runner.count_rows(sql).await, 1, "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn script_that_reaches_no_setval_locks_no_sequence() {
+    let runner = Runner::start_database().await;
+    let mut files = vec![SCHEMA, INDIRECT_SETVAL];
+    runner.apply_files(&files).await.unwrap();
+    let script = "BEGIN; SELECT nextval('fn_pay.notes_id_seq')";
+    let _holder = runner.run_in_new_session(script).await;
+    let script = r#"ALTER TABLE years ADD "assetValue" text; UPDATE years SET "assetValue" = 'a';
+        CREATE FUNCTION get_value() RETURNS text LANGUAGE sql AS 'SELECT "assetValue" FROM years';
+        SELECT setval(pg_get_serial_sequence('absent', 'id'), 5) WHERE to_regclass('absent') IS NOT NULL;
+        SET standard_conforming_strings TO DEFAULT; UPDATE notes SET note = E'it\'s'"#;
+    files.extend([("3.sql", script), ("4.sql", "SELECT get_value()")]);
+    assert_eq!(runner.apply_files(&files).await, Ok(2));
+}
+
+#[tokio::test]
+async fn script_with_setval_is_repeated_after_a_lock_timeout() {
+    let runner = Runner::start_database().await;
+    let mut files = vec![SCHEMA, INDIRECT_SETVAL];
+    runner.apply_files(&files).await.unwrap();
+    let indirect = "INSERT INTO years VALUES (1); LOCK notes";
+    let direct = "SELECT setval('notes_id_seq', last_value + 10) FROM notes_id_seq; LOCK notes";
+    for (name, script, lock) in [
+        ("3.sql", indirect, "SELECT nextval('fn_pay.notes_id_seq')"),
+        ("4.sql", indirect, "TABLE fn_pay.notes"),
+        ("5.sql", direct, "TABLE fn_pay.notes"),
+    ] {
+        let holder = runner.run_in_new_session(&format!("BEGIN; {lock}")).await;
+        let release_lock = async {
+            let waiters = "SELECT FROM pg_locks WHERE NOT granted";
+            runner.wait_for_row(waiters).await;
+            (runner.wait_for_row(&format!("SELECT WHERE NOT EXISTS ({waiters})"))).await;
+            holder.batch_execute("COMMIT").await.unwrap();
+            std::future::pending().await
+        };
+        files.push((name, script));
+        let result = tokio::select! {
+            result = runner.apply_files(&files) => result,
+            never = release_lock => never,
+        };
+        assert_eq!(result, Ok(1), "{name}");
+    }
+    let sql = "SELECT FROM fn_pay.notes_id_seq WHERE last_value = 11";
+    assert_eq!(runner.count_rows(sql).await, 1);
+}
+
 #[tokio::test]
 async fn setval_of_a_named_sequence_locks_no_other() {
     let runner = Runner::start_database().await;

@@ -9,7 +9,7 @@ use super::{
     get_cell_index, invoke_until_final, run_client, write_function,
 };
 use crate::backups::{back_up_url, restore_to_printed_end, run_clonesafe, run_script};
-use crate::harness::{Cluster, run_command};
+use crate::harness::{Cluster, build_payment, run_command, wait_until};
 
 pub async fn back_up_cell(cluster: &Cluster, cell_index: usize) {
     let url = &cluster.read_cluster_file().cell_database_urls[cell_index];
@@ -148,4 +148,31 @@ async fn value_stays_unique_after_its_home_has_lost_the_reservation() {
     cluster.kill_node("cell-1-ledger-0").await;
     assert!(send_value(&cluster, &values[2], 1).await);
     assert!(send_value(&cluster, &values[3], 2).await);
+}
+
+#[tokio::test]
+async fn restored_cell_runs_no_sql_on_a_schema_that_lacks_a_migration() {
+    let mut cluster = create_builder(2).start_cluster().await;
+    // The name selects cell 1.
+    let options = ["--name", "refunds", "--env", "MODEL_MIB=8"];
+    (cluster.deploy_directory("examples/tokenize-sql", &options)).await;
+    back_up_cell(&cluster, 1).await;
+    let directory = write_function(&cluster, "refunds", "[sql]\nmigrations = \"migrations\"");
+    std::fs::create_dir(directory.join("migrations")).unwrap();
+    let script = "ALTER TABLE payments ADD UNIQUE (request_id)";
+    std::fs::write(directory.join("migrations/2_unique.sql"), script).unwrap();
+    let migrate = ["migrate", directory.to_str().unwrap()];
+    cluster.run_client(&migrate).await.assert_success();
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    let client = cluster.get_client();
+    wait_until("the missing migration is reported", async || {
+        let response = client.invoke_function("refunds", "order", build_payment());
+        let response = response.await;
+        assert_ne!(response.status, 200, "the answer is final: {response:?}");
+        cluster.read_all_logs().contains("has 1 of 2 migrations")
+    })
+    .await;
+    cluster.run_client(&migrate).await.assert_success();
+    (client.invoke_until_acknowledged("refunds", "order", build_payment())).await;
 }

@@ -43,12 +43,18 @@ pub(super) async fn migrate_function(
         is_permitted,
     )
     .await;
-    result.map(Json).map_err(|error| match error {
+    let report = result.map_err(|error| match error {
         MigrationError::Sql(SqlError::PrivilegedRole(_) | SqlError::Suspended) => {
             ApiError::InvalidRequest(error.to_string())
         }
         MigrationError::NotPermitted => ApiError::Forbidden(error.to_string()),
         MigrationError::Sql(_) => ApiError::Unavailable(error.to_string()),
         _ => ApiError::InvalidRequest(error.to_string()),
-    })
+    })?;
+    if control.cells.len() > 1 {
+        let catalog = control.invoke_path.get_catalog_cell().get_database()?;
+        (catalog.record_migration_count(&function_name, report.migration_count)).await?;
+        copy_catalog(&control.invoke_path, placement).await?;
+    }
+    Ok(Json(report))
 }

@@ -22,6 +22,10 @@ BEGIN
     UPDATE clonesafe.history SET first_version_id = catalog['first_version_id']::bigint
     WHERE first_version_id <> catalog['first_version_id']::bigint;
 
+    UPDATE clonesafe.placements AS own SET migration_count = other.migration_count
+    FROM jsonb_populate_recordset(NULL::clonesafe.placements, catalog['placements']) AS other
+    WHERE own.function_name = other.function_name AND own.migration_count IS DISTINCT FROM other.migration_count;
+
     DELETE FROM clonesafe.functions;
     INSERT INTO clonesafe.functions
     SELECT * FROM jsonb_populate_recordset(NULL::clonesafe.functions, catalog['functions']);
