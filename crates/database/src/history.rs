@@ -166,6 +166,14 @@ async fn check_markers(
 }
 
 impl Database {
+    /// Returns whether this node could acknowledge no commit now, because its primary has not answered
+    /// or its marker log has not synced for `timeout`.
+    pub fn is_commit_path_stalled(&self, timeout: Duration) -> bool {
+        let sync_duration = (self.tracker.history.log).and_then(MarkerLog::get_sync_duration);
+        sync_duration.is_some_and(|duration| duration > timeout)
+            || !self.tracker.has_primary_answered(timeout)
+    }
+
     /// Makes up for [`Self::without_marker_sync`], for a result that acknowledges a write after all.
     pub async fn sync_markers(&self, timeout: Duration) -> Result<(), DatabaseError> {
         let result = tokio::time::timeout(timeout, self.tracker.history.sync_markers()).await;

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use parking_lot::Mutex;
@@ -47,6 +47,8 @@ pub(crate) struct MarkerLog {
     pub(crate) inherited_markers: Vec<SavedMarker>,
     content: Mutex<Content>,
     synced_revision: watch::Sender<u64>,
+    /// Set while the records are written and synced.
+    sync_start_time: Mutex<Option<Instant>>,
     next_record_index: AtomicUsize,
     sync_thread: OnceLock<Thread>,
 }
@@ -76,6 +78,7 @@ impl MarkerLog {
                 revision: 0,
             }),
             synced_revision: watch::Sender::new(0),
+            sync_start_time: Mutex::default(),
             next_record_index: AtomicUsize::new(0),
             sync_thread: OnceLock::new(),
         }));
@@ -93,6 +96,11 @@ impl MarkerLog {
         let mut synced_revision = self.synced_revision.subscribe();
         let result = synced_revision.wait_for(|synced| *synced >= revision).await;
         result.expect("the log holds the sender");
+    }
+
+    /// Returns how long the running sync has taken so far.
+    pub(crate) fn get_sync_duration(&self) -> Option<Duration> {
+        self.sync_start_time.lock().map(|time| time.elapsed())
     }
 
     /// Returns an unused index.
@@ -115,9 +123,11 @@ impl MarkerLog {
             thread::park_timeout(BACKGROUND_SYNC_INTERVAL);
             let Content { records, revision } = self.content.lock().clone();
             if revision > *self.synced_revision.borrow() {
+                *self.sync_start_time.lock() = Some(Instant::now());
                 if let Err(error) = write_records(file, &records) {
                     return error;
                 }
+                *self.sync_start_time.lock() = None;
                 self.synced_revision.send_replace(revision);
             }
         }

@@ -328,15 +328,17 @@ impl PrimaryTracker {
         Ok(())
     }
 
-    /// A deposed primary can still answer polls, but its commits hang.
-    fn is_primary_responsive(&self) -> bool {
+    /// Returns whether a primary is selected, and has answered a poll within `timeout`.
+    pub(crate) fn has_primary_answered(&self, timeout: Duration) -> bool {
         let has_primary = self.selection.borrow().is_some();
         has_primary
+            && (self.primary_answer_time.lock()).is_some_and(|time| time.elapsed() < timeout)
+    }
+
+    /// A deposed primary can still answer polls, but its commits hang.
+    fn is_primary_responsive(&self) -> bool {
+        self.has_primary_answered(2 * POLL_INTERVAL)
             && !self.is_failover_likely()
-            && self
-                .primary_answer_time
-                .lock()
-                .is_some_and(|time| time.elapsed() < 2 * POLL_INTERVAL)
             && self
                 .statement_start_times
                 .lock()

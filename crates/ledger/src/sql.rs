@@ -32,6 +32,9 @@ use crate::lookup::{MissProof, Record};
 use crate::sql_drain::SqlDrain;
 use crate::validation::{ValidCommit, build_result, validate_item};
 
+/// Hosts prefer other nodes once this one's disk or primary has not answered for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
 type Call = (SqlRequest, oneshot::Sender<SqlResponse>);
 
 /// The open transactions of one stream. A transaction ends when its sender is dropped.
@@ -96,6 +99,8 @@ impl SqlService {
             let _ = reply.send(SqlResponse {
                 server_version: self.server_version.to_string(),
                 is_shutting_down: self.drain.shutdown.is_cancelled(),
+                is_commit_path_stalled: (self.commits.database)
+                    .is_commit_path_stalled(STALL_TIMEOUT),
                 ..SqlResponse::default()
             });
             return response;

@@ -9,8 +9,8 @@ use tokio_util::task::TaskTracker;
 
 /// Hosts learn of the shutdown from a ping, and until then they start transactions here.
 const NOTICE_DURATION: Duration = Duration::from_millis(300);
-/// Longer than a request's deadline.
-const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a request's deadline with the highest `handler_timeout`. Each transaction ends at its own.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(16 * 60);
 /// Lets the streams send the last transactions' replies.
 const REPLY_DURATION: Duration = Duration::from_millis(100);
 

@@ -19,6 +19,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use crate::image_sessions::{ImageSessions, SavedSession};
+use crate::startup::LEDGER_TIMEOUT;
 use crate::transaction::descriptions::Descriptions;
 use crate::transaction::session_code::SessionCodeScans;
 
@@ -40,6 +41,8 @@ enum Health {
     /// It lacks `keeps_settings_at_commit`, so its transactions are aborted.
     Outdated,
     ShuttingDown,
+    /// It answers pings, but its disk or its primary does not answer.
+    Degraded,
     /// New transactions prefer other nodes.
     Slow,
     Responsive,
@@ -103,6 +106,11 @@ impl SqlClient {
     pub fn register_image(&self, function_name: &str, sessions: &ImageSessions) {
         let image = (function_name.to_owned(), Arc::downgrade(&sessions.0));
         self.get_links().images.lock().push(image);
+    }
+
+    /// Waits as long as a handshake would for a ledger node's first answer. After that answer, no handshake waits.
+    pub async fn wait_for_ledger(&self) {
+        let _ = timeout(LEDGER_TIMEOUT, self.get_server_version()).await;
     }
 
     /// Waits only until the first ledger node has answered once.
@@ -247,6 +255,7 @@ impl Links {
                 let health = match response.is_shutting_down {
                     _ if !response.keeps_settings_at_commit => Health::Outdated,
                     true => Health::ShuttingDown,
+                    false if response.is_commit_path_stalled => Health::Degraded,
                     false => Health::Responsive,
                 };
                 self.set_health(&address, health);

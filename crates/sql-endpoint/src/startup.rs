@@ -20,7 +20,7 @@ const MAX_STARTUP_BYTES: u32 = 10_000;
 const PROTOCOL_VERSION: u32 = 3 << 16;
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 const ENCRYPTION_REQUESTS: [u32; 2] = [1234 << 16 | 5679, 1234 << 16 | 5680];
-const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The values that no connection can change.
 const SERVER_PARAMETERS: [(&str, &str); 3] = [

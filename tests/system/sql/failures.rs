@@ -124,6 +124,34 @@ async fn ledger_node_finishes_its_transactions_after_sigterm() {
     assert!(!commits_across(&cluster, stop_ledger_node(&cluster)).await);
 }
 
+#[tokio::test]
+async fn ledger_node_finishes_a_long_transaction_after_sigterm() {
+    let source = "import psycopg
+def handler(event, context):
+    with psycopg.connect() as connection:
+        return connection.execute('SELECT pg_backend_pid() FROM pg_advisory_xact_lock_shared(1)').fetchone()";
+    let cluster = Cluster::start_default().await;
+    let settings = "handler_timeout = \"80s\"\nhedge = false\nclone_check.enabled = false\n[sql]";
+    let directory = cluster.write_python_function("reports", source, settings);
+    let requirements = include_str!("../../functions/sql-python/requirements.txt");
+    std::fs::write(directory.join("requirements.txt"), requirements).unwrap();
+    cluster.deploy_directory(directory, &[]).await;
+    let barrier = close_barrier(&cluster).await;
+    let stop_ledger_node = async {
+        wait_for_backends(&cluster, IS_AT_BARRIER, |count| count > 0).await;
+        let query = format!("SELECT pid::bigint FROM pg_stat_activity WHERE {IS_AT_BARRIER}");
+        let pid = cluster.query_count(&query).await;
+        cluster.signal_node("ledger-0", Signal::TERM);
+        // Longer than the deadline of a request with the default `handler_timeout`.
+        tokio::time::sleep(Duration::from_secs(13)).await;
+        drop(barrier);
+        pid
+    };
+    let invocation = invoke_until_answered(&cluster, "reports", json!({}));
+    let (response, pid) = tokio::join!(invocation, stop_ledger_node);
+    assert_eq!(response.parse_json(), json!([pid]), "{response:?}");
+}
+
 /// Fails a statement of the first execution with `code`, and returns its result in the response.
 async fn get_result_after_error(cluster: &Cluster, code: &str) -> Value {
     execute_script(cluster, "SELECT setval('public.executions', 1, false)").await;
