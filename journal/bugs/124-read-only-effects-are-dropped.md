@@ -10,4 +10,6 @@
 
 **Test.** `sql::read_only`.
 
-**Cost.** Two more statements in each such round trip, of which one reads `pg_locks`. A routine that raises `client_min_messages` itself hides its notification.
+**Cost.** Two more statements in each such round trip, of which one reads `pg_locks`. `SHOW client_min_messages` and a lone `current_setting` of it run without the trace, and return the connection's value. Any other query reads `debug1`.
+
+**Open.** A routine that raises `client_min_messages` itself hides its notification. A `SET` clause is undone before any check can run, and the server shows a pending notification nowhere else: `PREPARE TRANSACTION` would, but the guard's trigger fails first.

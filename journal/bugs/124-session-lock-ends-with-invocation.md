@@ -10,4 +10,4 @@
 
 **Test.** `sql::session_state::session_lock_that_a_routine_keeps_is_refused` and `sql::read_only`.
 
-**Cost.** A commit reads `pg_locks` unless its connection is closed or reset.
+**Cost.** A commit reads `pg_locks` unless its connection is closed or reset, or [no code can have taken a lock](270-each-commit-reads-all-locks.md).

@@ -158,6 +158,11 @@ impl SqlEndpoint {
         Arc::new(SessionCollector::new(self.state.clone()))
     }
 
+    /// Returns whether the guest may have seen a failure of the server before its first invocation.
+    pub fn has_server_failure(&self) -> bool {
+        self.state.server_failures.find_cause().is_some()
+    }
+
     /// Keeps the start of what each invocation executes, for the clone check.
     pub fn start_recording(&self) {
         *self.state.recording.lock() = Some(Vec::new());

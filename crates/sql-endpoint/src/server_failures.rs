@@ -1,5 +1,5 @@
 //! Failures of the server that a guest has seen outside an invocation's transaction. It may have
-//! replaced them with a fallback value, so they abort its invocation, which terminates the worker.
+//! replaced them with a fallback value, so they abort its invocation, which terminates the worker, or its build.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 pub(crate) struct ServerFailures {
     /// The handshakes that wait for a ledger node, or whose wait has ended in a timeout.
     unanswered_handshake_count: AtomicUsize,
+    /// Initialization counts as a hook.
     has_failed_hook: AtomicBool,
     have_hooks_ended: AtomicBool,
 }

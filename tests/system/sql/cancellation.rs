@@ -102,3 +102,22 @@ async fn cancel_request_of_a_connection_from_the_image_has_its_effect() {
     ]);
     assert_eq!(run_program(&cluster, steps).await[4], "error 57014");
 }
+
+#[tokio::test]
+async fn signal_from_a_routine_to_a_connection_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script = "SET ROLE fn_sql_programs;
+        CREATE FUNCTION cancel(pid integer) RETURNS boolean RETURN pg_cancel_backend(pid)";
+    execute_script(&cluster, script).await;
+    let first_connection_pid = 1 << 30;
+    for statement in [
+        format!("SELECT cancel({first_connection_pid})"),
+        format!("DO $$BEGIN PERFORM pg_terminate_backend({first_connection_pid}); END$$"),
+    ] {
+        let steps = json!([["a", "query", insert_item("a")], ["b", "query", statement]]);
+        assert_program_fails(&cluster, steps, "SQL rule 2: pg_cancel_backend").await;
+    }
+    // No process has this PID, as after a backend's exit.
+    let steps = json!([["a", "query", "SELECT cancel(5000000)"]]);
+    assert_eq!(run_program(&cluster, steps).await, json!(["f"]));
+}

@@ -46,6 +46,18 @@ async fn write_notification_or_session_lock_of_a_hook_fails() {
             ],
             "error 25006"
         ],
+        [["b", "query", "SHOW client_min_messages"], "notice"],
+        [["c", "query", "BEGIN; SELECT announce(false)"], "1"],
+        [
+            [
+                "c",
+                "query",
+                "SELECT current_setting('client_min_messages');"
+            ],
+            "notice"
+        ],
+        [["c", "query", "SELECT announce(true)"], "error 25006"],
+        [["c", "close"], null],
         [["b", "query", write], "error 25006"],
         [["b", "close"], null],
     ]));

@@ -68,3 +68,13 @@ async fn worker_whose_hook_has_seen_a_server_failure_commits_nothing() {
     execute_script(&cluster, "DELETE FROM fn_sql_programs.outages").await;
     assert_eq!(run_program(&cluster, json!([])).await, json!(["rules"]));
 }
+
+#[tokio::test]
+async fn initialization_that_has_seen_a_server_failure_creates_no_image() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let statement = "DO $$BEGIN RAISE disk_full; END$$";
+    let option = format!("--env=INITIAL_STEPS={}", json!([["a", "query", statement]]));
+    let output = cluster.try_deploy(PROGRAM_DIRECTORY, &[&option]).await;
+    output.assert_failure("the SQL of initialization has failed because of the server");
+    assert_eq!(run_program(&cluster, json!([])).await, json!([]));
+}

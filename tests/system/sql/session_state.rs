@@ -308,6 +308,63 @@ async fn session_lock_that_a_routine_keeps_is_refused() {
     assert_invocations(&cluster, &[json!([[["a", "query", text], "t t t"]])]).await;
 }
 
+/// Each case follows a commit, whose scan has found no stored code.
+#[tokio::test]
+async fn locks_are_read_only_if_a_statement_or_stored_code_can_take_a_session_lock() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let reset_script = "DROP SCHEMA fn_sql_programs CASCADE;
+        CREATE SCHEMA fn_sql_programs AUTHORIZATION fn_sql_programs;
+        SET ROLE fn_sql_programs; CREATE TABLE items (name text, is_locked boolean)";
+    let insert = "INSERT INTO items VALUES ('a')";
+    let call = "pg_try_advisory_lock(5)";
+    for (script, statement) in [
+        (
+            format!("CREATE FUNCTION take() RETURNS boolean RETURN {call}"),
+            "SELECT take()",
+        ),
+        (format!("CREATE VIEW taken AS SELECT {call}"), "TABLE taken"),
+        (
+            format!("ALTER TABLE items ALTER is_locked SET DEFAULT {call}"),
+            insert,
+        ),
+        (format!("ALTER TABLE items ADD CHECK ({call})"), insert),
+        (
+            format!(
+                "ALTER TABLE items ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+                CREATE POLICY taken ON items USING ({call})"
+            ),
+            insert,
+        ),
+        (String::new(), r#"SELECT "pg_try_advisory_lock"(5)"#),
+        (
+            String::new(),
+            "SELECT query_to_xml('SELECT pg_try_advisory' || '_lock(5)', true, true, '')",
+        ),
+        (
+            String::new(),
+            "DO $$BEGIN EXECUTE 'SELECT pg_try_advisory' || '_lock(5)'; END$$",
+        ),
+    ] {
+        execute_script(&cluster, reset_script).await;
+        wait_for_commit_without_lock_check(&cluster).await;
+        execute_script(&cluster, &format!("SET ROLE fn_sql_programs; {script}")).await;
+        let steps = json!([["a", "query", statement]]);
+        assert_program_fails(&cluster, steps, "a block has left a session lock").await;
+    }
+}
+
+async fn wait_for_commit_without_lock_check(cluster: &Cluster) {
+    let call = "PERFORM clonesafe_api.refuse_session_locks()";
+    let failure = "RAISE feature_not_supported";
+    let restore_script = mutate_routine(cluster, "check_last_block", call, failure).await;
+    wait_until("a commit does not read pg_locks", async || {
+        let steps = json!([["a", "query", "SELECT 1"]]);
+        invoke_program(cluster, &steps).await.is_acknowledged()
+    })
+    .await;
+    execute_script(cluster, &restore_script).await;
+}
+
 #[tokio::test]
 async fn session_lock_of_the_last_block_ends_with_its_connection_or_a_reset() {
     let cluster = start_program_cluster(Cluster::create_builder()).await;

@@ -44,6 +44,10 @@ impl Build {
     ) -> Result<(CacheDirectory, CheckpointReport), BuildError> {
         let (engine, grants) = (&self.images.engine, &self.pool.grants);
         let secrets = self.load_secrets().await?;
+        // A handshake that still waits at the checkpoint would count as a failure of the server.
+        if self.config.has_sql_endpoint {
+            self.pool.sql.wait_for_ledger().await;
+        }
         let slot = self.pool.reserve_slot();
         let grant = grants
             .acquire_grant(
@@ -98,6 +102,9 @@ impl Build {
         let (directory, report) = initializer
             .write_checkpoint(pending_call, save_connection)
             .await?;
+        if sql.as_ref().is_some_and(SqlEndpoint::has_server_failure) {
+            return Err(BuildError::SqlServerFailure);
+        }
         if let Some(collector) = collector {
             guest.sql_sessions = collector.take_sessions();
         }

@@ -51,6 +51,11 @@ pub enum BuildError {
     Transfer(#[from] TreeError),
     #[error("the host ran out of memory; a build needs about four times the size of its image")]
     OutOfMemory,
+    #[error(
+        "the SQL of initialization has failed because of the server or a timeout, and the image could \
+         contain a fallback value; check `clonesafe status`, and deploy again"
+    )]
+    SqlServerFailure,
     #[error("the clone check did not finish: {0}")]
     Comparison(#[from] tokio::task::JoinError),
 }

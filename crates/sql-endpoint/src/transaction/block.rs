@@ -78,7 +78,7 @@ impl Transaction {
         };
         let statement = statements.first().cloned().unwrap_or_default();
         if kind >= StatementKind::Utility {
-            self.is_code_checked = false;
+            (self.is_code_checked, self.has_lock_source) = (false, true);
             statements.extend(self.create_constraint_check());
         }
         if kind == StatementKind::AnonymousCode {

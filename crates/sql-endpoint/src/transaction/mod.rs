@@ -25,6 +25,8 @@ use self::block::Block;
 pub(crate) use self::block::Caller;
 use self::descriptions::UnverifiedDescription;
 pub(crate) use self::read_only::create_notification_error;
+use self::session_code::names_lock_source;
+use crate::cancellation::{SIGNAL_MESSAGE, has_undelivered_signal};
 use crate::endpoint::WorkerState;
 use crate::error::{GuestError, find_error_code, find_error_field};
 use crate::invocation_boundary::ConnectionId;
@@ -63,6 +65,8 @@ pub(crate) struct Transaction {
     has_several_blocks: bool,
     /// The database has had no code that changes a session setting, and no statement since can have created any.
     is_code_checked: bool,
+    /// A statement may have taken a session lock without stored code.
+    has_lock_source: bool,
     /// Once set, nothing of the invocation can commit.
     failure: Option<SqlFailure>,
     /// Set if a statement's error may not repeat in another execution.
@@ -110,6 +114,7 @@ impl Transaction {
             has_committed_block: false,
             has_several_blocks: false,
             is_code_checked: false,
+            has_lock_source: false,
             failure: None,
             transient_error: None,
             is_finished: false,
@@ -225,11 +230,16 @@ impl Transaction {
         setup: Vec<SqlStatement>,
         statements: Vec<SqlStatement>,
     ) -> Result<Result<SqlResponse, StatementError>, GuestError> {
+        self.has_lock_source |=
+            (statements.iter()).any(|statement| names_lock_source(&statement.text));
         let mut request = std::mem::take(&mut self.pending_commands);
         let (command_count, first_index) = (request.len(), request.len() + setup.len());
         request.extend(setup.into_iter().chain(statements));
         let mut response = self.send_request(request).await?;
         self.verify_descriptions(&response.outputs)?;
+        if (response.outputs.iter()).any(|output| has_undelivered_signal(output)) {
+            return Err(self.fail_invocation(SIGNAL_MESSAGE, true));
+        }
         let output_count = response.outputs.len();
         let Some(output) = response.outputs.pop_if(|_| response.has_error) else {
             response.outputs.drain(..first_index.min(output_count));

@@ -82,7 +82,7 @@ impl UsedTransaction {
             && (transaction.last_owner_id)
                 .is_some_and(|id| self.worker.boundary.may_hold_session_lock(id))
         {
-            transaction.queue_command("SELECT clonesafe_api.check_last_block()");
+            transaction.queue_session_lock_check();
         }
         transaction.send_end(end).await
     }

@@ -8,12 +8,16 @@ use clonesafe_protocol::rpc::{SqlResponse, SqlStatement};
 
 use super::{Caller, StatementError, Transaction};
 use crate::error::{GuestError, find_report_field};
+use crate::lexer::{Lexer, convert_token};
+use crate::literals::quote_text;
 
 /// In the order of `client_min_messages`. A client always gets the severity `INFO`.
 const SEVERITIES: [&str; 5] = ["debug", "log", "notice", "warning", "error"];
 
 const TRACE_SQL: &str = "SELECT pg_catalog.set_config('trace_notify', 'on', true), \
     pg_catalog.set_config('client_min_messages', 'debug1', true)";
+
+const MAX_LEVEL_QUERY_TOKEN_COUNT: usize = 6;
 
 const NOTIFICATION_MESSAGE: &str = "cannot execute NOTIFY outside an invocation or in a GET, HEAD \
     or OPTIONS request, where SQL is read-only";
@@ -33,14 +37,22 @@ impl Transaction {
         if !self.is_read_only() || clonesafe_faults::is_injected("skip_sql_read_only") {
             return self.send_statements(setup, statements).await;
         }
-        setup.push(create_command(TRACE_SQL));
+        let level = caller.settings.get_value("client_min_messages");
+        let level = level.unwrap_or("notice");
+        let shows_level = (statements.first()).is_some_and(|first| is_level_query(&first.text));
+        setup.push(match shows_level {
+            true => create_command(format!(
+                "SELECT pg_catalog.set_config('client_min_messages', {}, true)",
+                quote_text(level)
+            )),
+            false => create_command(TRACE_SQL),
+        });
         // An invocation's end checks its session locks. A block outside one may never end.
         let checks_locks = self.remote.begin.request_id.is_none();
         statements.push(create_command(format!(
             "SELECT clonesafe_api.check_read_only_block({checks_locks})"
         )));
-        let level = caller.settings.get_value("client_min_messages");
-        let min_rank = find_rank(level.unwrap_or("notice"));
+        let min_rank = find_rank(level);
         let mut response = match self.send_statements(setup, statements).await? {
             Ok(response) => response,
             Err(mut failed) => {
@@ -62,6 +74,28 @@ impl Transaction {
         }
         Ok(Ok(response))
     }
+}
+
+/// Returns whether `text` only reads `client_min_messages`, and so cannot notify.
+fn is_level_query(text: &[u8]) -> bool {
+    let words = Vec::from_iter(
+        Lexer::new(text)
+            .take(MAX_LEVEL_QUERY_TOKEN_COUNT + 1)
+            .map(convert_token),
+    );
+    let words = Vec::from_iter(words.iter().map(String::as_str));
+    let ([words @ .., ";"] | words) = &words[..];
+    matches!(
+        words,
+        ["show", "client_min_messages"]
+            | [
+                "select",
+                "current_setting",
+                "(",
+                "'client_min_messages'",
+                ")"
+            ]
+    )
 }
 
 fn list_notices(output: &[u8]) -> impl Iterator<Item = &[u8]> {
