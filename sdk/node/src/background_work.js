@@ -14,8 +14,9 @@ const COMPLETION_TIMEOUT_SECONDS = 1;
 const POLL_INTERVAL_MS = 2;
 const MIN_PRUNE_SIZE = 1024;
 const SQL_PORT = 5432;
-// Their timers close idle connections.
+// Their longer timers close idle connections. The others open one, or flush its writes.
 const POOL_PATH = /\/node_modules\/(generic-pool|pg-pool|postgres|sequelize-pool|tarn)\//;
+const MAX_POOL_WORK_DELAY_MS = 250;
 // Unlike those of the other pools, none of its timers starts a query.
 const PG_POOL_PATH = "/node_modules/pg-pool/";
 const OWN_PATH = /\/var\/task\/(?!node_modules\/)/;
@@ -144,7 +145,8 @@ function listWork(includesTimer = () => true) {
     }
     if (!includesTimer(resource)) continue;
     const caller = findTimerCaller(origin);
-    if (resource.hasRef?.() ? !POOL_PATH.test(caller) : OWN_PATH.test(caller)) {
+    const isShort = !resource._repeat && (resource._idleTimeout ?? 0) <= MAX_POOL_WORK_DELAY_MS;
+    if (resource.hasRef?.() ? isShort || !POOL_PATH.test(caller) : OWN_PATH.test(caller)) {
       // A periodic callback can have a new timer for each period.
       timerCounts.set(caller, (timerCounts.get(caller) ?? 0) + 1);
       work.add(`timer ${timerCounts.get(caller)} ${caller?.trim()}`);
@@ -171,6 +173,8 @@ const transferTimes = new WeakMap();
  * @type {Set<Socket>}
  */
 const unreferencedSockets = new Set();
+/** A destroyed socket is absent from Node's lists, although its `close` event is still to come. */
+let hasDestroyedSocket = false;
 
 /** Records each timer, job, thread, read and write from now on. */
 function trackBackgroundWork() {
@@ -179,7 +183,8 @@ function trackBackgroundWork() {
   const pushData = Socket.prototype.push;
   /** @type {typeof pushData} */
   Socket.prototype.push = function recordRead(chunk, encoding) {
-    answeredWriteCounts.set(this, this.bytesWritten);
+    if (chunk === null) answeredWriteCounts.delete(this);
+    else answeredWriteCounts.set(this, this.bytesWritten);
     transferTimes.set(this, process.uptime());
     if (chunk instanceof Uint8Array) postgres.findSession(this)?.recordRead(chunk);
     return pushData.call(this, chunk, encoding);
@@ -196,6 +201,12 @@ function trackBackgroundWork() {
     return Reflect.apply(writeData, this, parameters);
   }
   Socket.prototype.write = recordWrite;
+  const destroySocket = Socket.prototype._destroy;
+  /** @type {typeof destroySocket} */
+  Socket.prototype._destroy = function recordDestruction(error, callback) {
+    hasDestroyedSocket = true;
+    destroySocket.call(this, error, callback);
+  };
 }
 
 function recordEarlierWork() {
@@ -228,9 +239,8 @@ async function waitForNewWork() {
  * What cannot deliver a result.
  * @typedef {object} IgnoredWork
  * @property {boolean} [answeredSockets] Those that have received data since their last write.
- *   Otherwise they count for a second after that.
- * @property {boolean} [longTimers] Periodic ones, those of more than a second, threads, and sockets
- *   that have waited for more than a second.
+ * @property {boolean} [longTimers] Periodic ones, those of more than a second, threads, and
+ *   answered sockets that have been silent for a second.
  */
 
 /**
@@ -240,6 +250,7 @@ async function waitForNewWork() {
  * @param {IgnoredWork} ignored
  */
 function isIdleSocket(socket, ignored) {
+  if (socket.writableEnded) return false;
   const session = postgres.findSession(socket);
   if (session) return session.isIdle;
   const transferTime = transferTimes.get(socket);
@@ -247,14 +258,14 @@ function isIdleSocket(socket, ignored) {
   const hasField = (/** @type {string} */ name) =>
     symbols.some((symbol) => symbol.description === name && Reflect.get(socket, symbol));
   if (transferTime === undefined || socket._httpMessage || hasField("parser")) return false;
-  const isQuiet = process.uptime() - transferTime > COMPLETION_TIMEOUT_SECONDS;
   if (answeredWriteCounts.get(socket) === socket.bytesWritten) {
-    return Boolean(ignored.answeredSockets) || isQuiet;
+    const isQuiet = process.uptime() - transferTime > COMPLETION_TIMEOUT_SECONDS;
+    return Boolean(ignored.answeredSockets || (ignored.longTimers && isQuiet));
   }
-  if (socket.writableLength > 0 || Reflect.get(socket, "secureConnecting")) return false;
+  if (socket.writableLength > 0) return false;
   const hasReader =
     socket.listenerCount("data") + socket.listenerCount("readable") > 0 || hasField("kBufferCb");
-  return (!hasReader && earlierWriteCounts.has(socket)) || (isQuiet && Boolean(ignored.longTimers));
+  return !hasReader && earlierWriteCounts.has(socket);
 }
 
 /**
@@ -276,7 +287,10 @@ function hasPendingCallback(ignored) {
   work.delete(process.stdout);
   work.delete(process.stderr);
   const hasThread = [...threads.values()].some((thread) => thread.hasRef?.());
-  return work.size > 0 || isCompiling() || (hasThread && !ignored.longTimers);
+  // Its event comes at the end of this iteration of the event loop, and so before the next call.
+  const isClosing = hasDestroyedSocket;
+  hasDestroyedSocket = false;
+  return work.size > 0 || isClosing || isCompiling() || (hasThread && !ignored.longTimers);
 }
 
 /**
@@ -288,7 +302,7 @@ async function waitForCallbacks(ignored, isFinished) {
   await waitForImmediate();
   while (!isFinished() && hasPendingCallback(ignored)) {
     await sleep(POLL_INTERVAL_MS, undefined, { ref: false });
-    // A socket is absent from the lists between its last read and its `close` event.
+    // The event loop reads the sockets first.
     await waitForImmediate();
   }
 }
@@ -302,7 +316,8 @@ async function unrefIdleConnections(isFinished) {
     await sleep(POLL_INTERVAL_MS, undefined, { ref: false });
     if (isFinished()) return;
     for (const handle of listReferencedHandles()) {
-      if (handle instanceof Socket && postgres.findSession(handle)?.isIdle) {
+      const isOpen = handle instanceof Socket && !handle.writableEnded;
+      if (isOpen && postgres.findSession(handle)?.isIdle) {
         unreferencedSockets.add(handle.unref());
       }
     }

@@ -176,10 +176,10 @@ function callHandler(handler, { headers, body }) {
           // A pool's idle connections would keep the event loop from becoming empty.
           if (sendDeferredResult) {
             if (result !== undefined) return sendDeferredResult();
-            return waitForCallbacks({ answeredSockets: true, longTimers: true }, () => false).then(
-              sendDeferredResult,
-              fail,
-            );
+            return waitForCallbacks(
+              { answeredSockets: true, longTimers: true },
+              () => isSettled,
+            ).then(sendDeferredResult, fail);
           }
           if (isHandle(result)) return;
           const use = result === undefined ? classifyCallbackUse(handler) : "unused";

@@ -6,8 +6,8 @@ const SSL_REQUEST_LENGTH = 8;
 const PROTOCOL_MAJOR_VERSION = 3;
 /** Query, Sync and FunctionCall. The server answers each with ReadyForQuery. */
 const FINAL_TYPES = "QSF";
-/** The other messages of the extended protocol. */
-const EXTENDED_TYPES = "BCDEHP";
+/** The other messages of the extended protocol, and Terminate, after which the socket closes. */
+const UNFINISHED_TYPES = "BCDEHPX";
 const READY_TYPE = "Z";
 
 /** Finds the messages in one direction of a connection. */
@@ -43,10 +43,10 @@ class Session {
   #output = new MessageScanner();
   /** The startup message is answered with ReadyForQuery too. */
   #pendingCount = 1;
-  #needsSync = false;
+  #isUnfinished = false;
 
   get isIdle() {
-    return this.#pendingCount === 0 && !this.#needsSync;
+    return this.#pendingCount === 0 && !this.#isUnfinished;
   }
 
   /** @param {Uint8Array} chunk */
@@ -61,9 +61,9 @@ class Session {
     this.#output.scanChunk(chunk, (type) => {
       if (FINAL_TYPES.includes(type)) {
         this.#pendingCount++;
-        this.#needsSync = false;
-      } else if (EXTENDED_TYPES.includes(type)) {
-        this.#needsSync = true;
+        this.#isUnfinished = false;
+      } else if (UNFINISHED_TYPES.includes(type)) {
+        this.#isUnfinished = true;
       }
     });
   }

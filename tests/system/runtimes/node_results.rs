@@ -13,11 +13,13 @@ const server = net.createServer((socket) => socket.unref().on("data", (data) => 
 })).listen(8000, "127.0.0.1").unref();
 const sendText = (callback) => net.connect(8000, "127.0.0.1").on("data", callback).write("text");
 net.createServer((socket) => socket.unref().resume()).listen(8002, "127.0.0.1").unref();
-const connectLogger = () => net.connect(8002, "127.0.0.1");
+net.createServer((socket) => socket.unref().on("data", () => {
+  setTimeout(() => socket.end("expected"), 1200).unref();
+})).listen(8003, "127.0.0.1").unref();
 let logSocket;
 if (require("node:fs").readFileSync(__filename, "utf8").split("exports.handler").pop().includes("logSocket")) {
   require("clonesafe").registerAfterRestore(() => new Promise((resolve) => {
-    logSocket = connectLogger().on("connect", resolve);
+    logSocket = net.connect(8002, "127.0.0.1").on("connect", resolve);
   }));
 }
 const zlib = require("node:zlib");
@@ -36,7 +38,9 @@ require("node:http").createServer((request, response) => {
 exports.handler = "#;
 
 /// Each delivers "expected" as its result or its error.
-const CALLBACK_HANDLERS: [&str; 11] = [
+const CALLBACK_HANDLERS: [&str; 13] = [
+    "async (...all) => { net.connect(8003, '127.0.0.1').on('data', (data) => all[2](`${data}`)).write('text'); }",
+    "async (e, c, callback) => { const socket = net.connect(8000, '127.0.0.1', () => socket.destroy()); socket.on('close', () => callback('expected')); }",
     "async (e, context) => { setTimeout(context.fail, 20, 'expected'); }",
     "async (e, c, callback) => { fetch(URL).then((response) => response.text()).then(callback); }",
     "(e, c, callback) => (async (...all) => { setTimeout(all[2], 20, 'expected'); })(e, c, callback)",
@@ -60,10 +64,9 @@ const INVISIBLE_WORK_HANDLERS: [&str; 6] = [
     "(e, c, callback) => { fetch(URL).then((response) => response.text()).then(callback); }",
 ];
 
-const RETURNING_HANDLERS: [&str; 11] = [
+const RETURNING_HANDLERS: [&str; 10] = [
     "(e, context) => { logSocket.write('line'); return 'expected'; }",
     "(e, context) => { if (!e) context.fail(); logSocket.write('line'); return 'expected'; }",
-    "(e, context) => { connectLogger().resume().write('line'); return 'expected'; }",
     "(e, context, callback) => { setInterval(() => {}, 20); callback(null, 'expected'); context.done(); }",
     "(e, context) => { sendText(() => {}); return 'expected'; }",
     "(e, context) => { new Worker('setInterval(() => {}, 1e3)', { eval: true }); return 'expected'; }",
@@ -76,7 +79,7 @@ const RETURNING_HANDLERS: [&str; 11] = [
 
 /// Each has no result, and leaves work that cannot deliver one.
 const HANDLERS_WITHOUT_RESULT: [&str; 4] = [
-    "async (...all) => { logSocket.on('data', () => {}).write('line'); }",
+    "async (...all) => { logSocket.write('line'); }",
     "(e, c, callback) => (async () => { setTimeout(() => {}, 1e6); })(e, c, callback)",
     "async (e, c, callback) => { setInterval(() => {}, 20); }",
     "async (e, c, callback) => { await new Promise(sendText).catch(callback); }",
@@ -111,7 +114,8 @@ async fn exception_of_a_microtask_is_a_function_error() {
     check_results(&[handler], json!("expected")).await;
 }
 
-/// Each handler runs a transaction, whose first reply arrives in two parts, on a pool that stays open.
+/// Each handler runs a transaction whose first reply arrives in two parts, closes a connection, and
+/// writes again. Both pools stay open.
 #[tokio::test]
 async fn result_waits_for_each_sql_reply_but_not_for_an_idle_pool() {
     let cluster = Cluster::start_default().await;
@@ -128,6 +132,10 @@ async fn result_waits_for_each_sql_reply_but_not_for_an_idle_pool() {
       };
       for (const text of ["BEGIN", "INSERT INTO items VALUES (1)", "COMMIT"]) await client.query(text);
       client.release();
+      const closingClient = new (require("pg").Client)();
+      await closingClient.connect();
+      await closingClient.end();
+      await require("postgres")({ max_lifetime: null })`INSERT INTO items VALUES (2)`;
       return "expected";
     }
     exports.handler = "#;
@@ -137,11 +145,14 @@ async fn result_waits_for_each_sql_reply_but_not_for_an_idle_pool() {
         "(e, c, callback) => { insertItems(); callback(null, 'expected'); }",
         "(e, context) => { insertItems(); return 'expected'; }",
     ];
-    for (handler, row_count) in handlers.into_iter().zip(1..) {
+    for (handler, row_count) in handlers.into_iter().zip((2..).step_by(2)) {
         let source = format!("{prelude}{handler};");
         let files = [
             ("index.js", &*source),
-            ("package.json", r#"{"dependencies": {"pg": "8.23.1"}}"#),
+            (
+                "package.json",
+                r#"{"dependencies": {"pg": "8.23.1", "postgres": "3.4.7"}}"#,
+            ),
             ("migrations/1_items.sql", "CREATE TABLE items (id integer)"),
         ];
         (try_deploy_files(&cluster, settings, &files).await).assert_success();
