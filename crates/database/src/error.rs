@@ -91,6 +91,11 @@ impl DatabaseError {
         self.has_code(&["0A", "42", "55000", "XX000"])
     }
 
+    /// Returns whether a migration cannot proceed until the operator has dropped their own objects.
+    pub(crate) fn has_dependent_objects(&self) -> bool {
+        self.has_code(&["2BP01"])
+    }
+
     fn has_code(&self, prefixes: &[&str]) -> bool {
         matches!(self, Self::Statement { code, .. }
             if prefixes.iter().any(|prefix| code.starts_with(prefix)))

@@ -62,6 +62,30 @@ const PREAMBLE: &str = "
     CREATE TABLE IF NOT EXISTS clonesafe.migrations (
         version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now());";
 
+/// Migration 30 renames two tables, which then get no new rows. An operator's objects would follow them.
+const DEPENDENT_OBJECT_CHECK: &str = "
+    DECLARE
+        descriptions text;
+    BEGIN
+        SELECT string_agg(DISTINCT pg_describe_object(classid, objid, 0), ', ') INTO descriptions
+        FROM pg_depend
+        WHERE NOT EXISTS (SELECT FROM clonesafe.migrations WHERE version = 30)
+            AND refclassid = 'pg_class'::regclass
+            AND refobjid IN (to_regclass('clonesafe.requests'), to_regclass('clonesafe.unique_values'))
+            AND (classid = ANY ('{pg_rewrite, pg_publication_rel, pg_policy, pg_proc}'::regclass[])
+                OR classid = 'pg_trigger'::regclass AND objid IN (
+                    SELECT oid FROM pg_trigger WHERE NOT tgisinternal AND tgname <> 'queue_for_backfill')
+                OR classid = 'pg_constraint'::regclass AND objid IN (
+                    SELECT oid FROM pg_constraint WHERE contype = 'f'));
+        IF descriptions IS NOT NULL THEN
+            RAISE dependent_objects_still_exist USING MESSAGE = format(
+                'the upgrade replaces the tables clonesafe.requests and clonesafe.unique_values, so '
+                'these objects would see no new rows: %s. The schema is unchanged. Drop them while the '
+                'previous release runs, and create them again after the upgrade, as '
+                'docs/operating/upgrades.md describes', descriptions);
+        END IF;
+    END;";
+
 /// Returns the names whose hashes are the first keys of the runner's advisory locks.
 pub(crate) fn list_advisory_lock_classes() -> Vec<&'static str> {
     let scripts = SCRIPTS.into_iter().chain([PREAMBLE, ROUTINES]);
@@ -93,6 +117,7 @@ pub(crate) async fn apply_migrations(connection: &mut Connection) -> Result<(), 
         "DO $migrations$ BEGIN
             {PREAMBLE}
             IF NOT EXISTS (SELECT FROM clonesafe.migrations WHERE version = {last_version}) THEN
+                {DEPENDENT_OBJECT_CHECK}
                 {steps}
                 SET LOCAL check_function_bodies = off;
                 EXECUTE $script${ROUTINES}$script$;

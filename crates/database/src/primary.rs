@@ -171,7 +171,8 @@ impl PrimaryTracker {
             if matches!(
                 error,
                 DatabaseError::UnsafeSetting { .. } | DatabaseError::UnreadableTimeline(_)
-            ) || (error.is_access_denied() && self.members.count_members() == 1)
+            ) || error.has_dependent_objects()
+                || (error.is_access_denied() && self.members.count_members() == 1)
             {
                 fatal_errors.send_replace(Some(error.clone()));
             }

@@ -6,7 +6,9 @@ use futures::future::join_all;
 use serde_json::json;
 
 use super::{Verdict, assert_violation, require};
-use crate::harness::{Binary, Cluster, Signal, wait_for_value, wait_until};
+use crate::harness::{
+    Binary, Cluster, Signal, create_command, run_command, wait_for_value, wait_until,
+};
 use crate::sql::mutate_routine;
 
 /// No probe reaches the branch whose IDs are the same in every clone.
@@ -196,4 +198,34 @@ async fn values_repeat_without_the_index() {
         let verdict = send_concurrent_refunds(&cluster, series, uses_sql).await;
         assert_violation(verdict, "acknowledged twice");
     }
+}
+
+#[tokio::test]
+async fn upgrade_is_refused_while_objects_depend_on_the_replaced_tables() {
+    let builder = Cluster::create_builder().set_binary(Binary::Released);
+    let mut cluster = builder.start_cluster().await;
+    let script = "CREATE VIEW public.report AS TABLE clonesafe.unique_values;
+        CREATE PUBLICATION warehouse FOR TABLE clonesafe.requests;
+        CREATE TRIGGER export BEFORE UPDATE ON clonesafe.requests
+            FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        CREATE INDEX ON clonesafe.requests (generation)";
+    let database = cluster.connect_database().await;
+    database.batch_execute(script).await.unwrap();
+    cluster.stop_nodes();
+
+    let mut command = create_command();
+    command.current_dir(cluster.get_path());
+    command.args(cluster.create_up_command().get_args());
+    let output = run_command(command).await;
+    let output = output.assert_failure("would see no new rows");
+    for name in ["report", "warehouse", "export"] {
+        assert!(output.stderr.contains(name), "{output:?}");
+    }
+
+    cluster.restart_nodes().await;
+    let script = "DROP VIEW public.report; DROP PUBLICATION warehouse;
+        DROP TRIGGER export ON clonesafe.requests";
+    let database = cluster.connect_database().await;
+    database.batch_execute(script).await.unwrap();
+    cluster.restart_with_binary(Binary::Current).await;
 }
