@@ -1,6 +1,7 @@
 //! The certificate of the HTTP API, which follows its files.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -26,6 +27,8 @@ pub enum TlsError {
     Key(PathBuf),
     #[error("the TLS key does not fit the first certificate of the chain: {0}")]
     Pair(#[from] rustls::Error),
+    #[error("the first certificate in {0:?} has expired, or is not valid yet")]
+    Validity(PathBuf),
 }
 
 pub struct TlsCertificate {
@@ -48,17 +51,9 @@ impl TlsCertificate {
 
     /// Returns when the certificate expires, once the last tenth of its validity has begun.
     pub(crate) fn find_imminent_expiry(&self) -> Option<SystemTime> {
-        let certificate =
-            CertificateDer::from_pem_slice(strip_byte_order_mark(&self.loaded.read().0[0])).ok()?;
-        let validity = x509_cert::Certificate::from_der(&certificate)
-            .ok()?
-            .tbs_certificate
-            .validity;
-        let [start, end] =
-            [validity.not_before, validity.not_after].map(|time| time.to_unix_duration());
-        let is_imminent =
-            SystemTime::UNIX_EPOCH + (end - end.saturating_sub(start) / 10) < SystemTime::now();
-        is_imminent.then_some(SystemTime::UNIX_EPOCH + end)
+        let Range { start, end } = parse_validity(&self.loaded.read().0[0])?;
+        let duration = end.duration_since(start).unwrap_or_default();
+        (end - duration / 10 < SystemTime::now()).then_some(end)
     }
 
     pub(super) fn get_acceptor(&self) -> TlsAcceptor {
@@ -85,6 +80,9 @@ impl TlsCertificate {
         let contents = read_files(&self.paths).await?;
         if contents != self.loaded.read().0 {
             let acceptor = create_acceptor(&self.paths, &contents)?;
+            if !is_valid_now(&contents[0]) && is_valid_now(&self.loaded.read().0[0]) {
+                return Err(TlsError::Validity(self.paths[0].clone()));
+            }
             *self.loaded.write() = (contents, acceptor);
             tracing::info!("loaded a new TLS certificate");
         }
@@ -98,6 +96,21 @@ async fn read_files([chain_path, key_path]: &[PathBuf; 2]) -> Result<[Vec<u8>; 2
         content.map_err(|error| TlsError::Read(path.to_owned(), error))
     };
     Ok([read_file(chain_path).await?, read_file(key_path).await?])
+}
+
+/// Returns the validity period of the first certificate in `chain`.
+fn parse_validity(chain: &[u8]) -> Option<Range<SystemTime>> {
+    let certificate = CertificateDer::from_pem_slice(strip_byte_order_mark(chain)).ok()?;
+    let certificate = x509_cert::Certificate::from_der(&certificate).ok()?;
+    let validity = certificate.tbs_certificate.validity;
+    let [start, end] = [validity.not_before, validity.not_after]
+        .map(|time| SystemTime::UNIX_EPOCH + time.to_unix_duration());
+    Some(start..end)
+}
+
+/// Clients can accept a certificate that [`parse_validity`] cannot parse.
+fn is_valid_now(chain: &[u8]) -> bool {
+    parse_validity(chain).is_none_or(|validity| validity.contains(&SystemTime::now()))
 }
 
 fn strip_byte_order_mark(text: &[u8]) -> &[u8] {

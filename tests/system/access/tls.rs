@@ -101,6 +101,66 @@ async fn clients_work_over_tls_and_the_certificate_is_reloaded() {
 }
 
 #[tokio::test]
+async fn valid_certificate_is_replaced_only_by_a_valid_one() {
+    let cluster = Cluster::start_default().await;
+    let (directory, key) = (
+        cluster.create_directory("tls"),
+        KeyPair::generate().unwrap(),
+    );
+    fs::write(directory.join("key.pem"), key.serialize_pem()).unwrap();
+    let install_certificate = |name: &str, [first_year, last_year]: [i32; 2]| {
+        let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        parameters.not_before = rcgen::date_time_ymd(first_year, 1, 1);
+        parameters.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        fs::write(
+            directory.join(name),
+            parameters.self_signed(&key).unwrap().pem(),
+        )
+        .unwrap();
+        fs::hard_link(directory.join(name), directory.join("link")).unwrap();
+        fs::rename(directory.join("link"), directory.join("chain.pem")).unwrap();
+    };
+    install_certificate("initial", [2000, 3000]);
+    let gateway = cluster.start_extra_node("gateway", "tls", |command| {
+        command
+            .arg("--tls-certificate-file")
+            .arg(directory.join("chain.pem"));
+        command.arg("--tls-key-file").arg(directory.join("key.pem"));
+    });
+    let gateway = gateway.await;
+    let url = format!("https://{}", gateway.get_address());
+    let is_served = async |name: &str| {
+        let mut command = cluster.create_client_command(&["functions", "--gateway-url", &url]);
+        command.arg("--ca-file").arg(directory.join(name));
+        command.env("CLONESAFE_API_TOKEN", &cluster.get_client().api_token);
+        run_command(command).await.exit_code == Some(0)
+    };
+    wait_until("the gateway is ready", async || is_served("initial").await).await;
+    let count_messages = |text| cluster.read_log("extra-tls").matches(text).count();
+    for (index, (name, years)) in [("expired", [2000, 2001]), ("future", [2999, 3000])]
+        .into_iter()
+        .enumerate()
+    {
+        install_certificate(name, years);
+        wait_until("the gateway reads the certificate", async || {
+            count_messages("is not valid yet") + count_messages("loaded a new TLS") > 2 * index
+        })
+        .await;
+        assert_eq!(
+            count_messages("loaded a new TLS"),
+            index,
+            "{name} was loaded"
+        );
+        let renewed_name = format!("renewed-{index}");
+        install_certificate(&renewed_name, [2001, 3000]);
+        wait_until("the gateway serves the renewed certificate", async || {
+            count_messages("loaded a new TLS") > index && is_served(&renewed_name).await
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn plain_http_needs_a_loopback_address_or_a_proxy() {
     let directory = tempfile::tempdir().unwrap();
     let run_gateway = async |options: &[&str]| {
