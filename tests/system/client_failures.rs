@@ -1,10 +1,16 @@
 //! Client commands behind a proxy, before a paused gateway, and with a failing terminal or output.
 
 use std::fs::File;
+use std::future::pending;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use axum::Router;
+use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{get, post};
+use clonesafe_protocol::api::JSON_LINES;
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -96,6 +102,44 @@ async fn commands_fail_on_a_gateway_that_accepts_connections_and_never_answers()
             .assert_failure("no response from the gateway");
     }))
     .await;
+}
+
+#[tokio::test]
+async fn stream_and_upload_fail_once_their_gateway_answers_no_health_check() {
+    static LOOKUP_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let stream_nothing = async || {
+        let body = Body::from_stream(futures::stream::pending::<std::io::Result<String>>());
+        ([("content-type", JSON_LINES)], body)
+    };
+    // The first lookup precedes the build.
+    let answer_first_lookup = async |body: String| match LOOKUP_COUNT.fetch_add(1, Ordering::SeqCst)
+    {
+        0 => body,
+        _ => pending().await,
+    };
+    let router = Router::new()
+        .route("/healthz", get(pending::<()>))
+        .route("/v1/functions/app/logs", get(stream_nothing))
+        .route("/v1/objects/missing", post(answer_first_lookup));
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let directory = tempfile::tempdir().unwrap();
+    let manifest = "name = 'app'\ncommand = ['./app']\nclone_check.enabled = false";
+    std::fs::write(directory.path().join("function.toml"), manifest).unwrap();
+    std::fs::copy("/bin/true", directory.path().join("app")).unwrap();
+    let commands: [&[&str]; 2] = [
+        &["logs", "app", "--follow"],
+        &["deploy", directory.path().to_str().unwrap()],
+    ];
+    join_all(commands.map(async |arguments| {
+        let output = run_command(create_mock_command(&url, arguments)).await;
+        output.assert_failure("no response from the gateway");
+    }))
+    .await;
+    // An upload starts with 16 concurrent chunks, and repeats a failed call three times.
+    let lookup_count = LOOKUP_COUNT.load(Ordering::SeqCst);
+    assert!((2..=17).contains(&lookup_count), "{lookup_count} lookups");
 }
 
 #[tokio::test]

@@ -12,6 +12,8 @@ use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LinesCodec};
 use tokio_util::io::StreamReader;
 
+use crate::client::GatewayClient;
+
 /// The gateway sends an empty line every few seconds, so this much silence means that it stalled.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_LINE_BYTES: usize = 4 * 1024 * 1024;
@@ -26,12 +28,18 @@ impl JsonLines {
     }
 
     /// Returns `None` at the end of the response.
-    pub async fn read_document<Document: DeserializeOwned>(&mut self) -> Result<Option<Document>> {
-        while let Some(line) = timeout(SILENCE_TIMEOUT, self.0.next()).await?.transpose()? {
+    pub async fn read_document<Document: DeserializeOwned>(
+        &mut self,
+        client: &GatewayClient,
+    ) -> Result<Option<Document>> {
+        loop {
+            let read_line = timeout(SILENCE_TIMEOUT, self.0.next());
+            let Some(line) = client.run_until_stall(read_line).await??.transpose()? else {
+                return Ok(None);
+            };
             if !line.is_empty() {
                 return serde_json::from_str(&line).context("cannot parse the gateway's response");
             }
         }
-        Ok(None)
     }
 }

@@ -1,6 +1,7 @@
 //! The gateway role: one HTTP server for the invoke path and the control plane. It keeps no durable
 //! state.
 
+mod client_stream;
 mod receipt_time;
 mod server;
 mod tls;

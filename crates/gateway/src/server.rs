@@ -12,7 +12,7 @@ use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use clonesafe_invoke::ApiError;
-use clonesafe_invoke::http::{CommandStart, PeerAddress, ReceiptTime};
+use clonesafe_invoke::http::{CommandStart, PeerAddress, ReceiptTime, is_stream};
 use clonesafe_protocol::api::COMMAND_AGE_HEADER;
 use futures::TryFutureExt;
 use futures::future::OptionFuture;
@@ -24,13 +24,14 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
+use tokio::io::{copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::client_stream::{ClientStream, Phase, Transport};
 use crate::receipt_time::{compute_upper_bound, read_receipt_time};
 use crate::tls::TlsCertificate;
 
@@ -147,11 +148,7 @@ impl Connection {
         }
     }
 
-    async fn serve_http(
-        self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        handshake_duration: Duration,
-    ) {
+    async fn serve_http(self, stream: impl Transport, handshake_duration: Duration) {
         let Self {
             address,
             socket_fd,
@@ -160,6 +157,7 @@ impl Connection {
             shutdown,
         } = self;
         let router = TowerToHyperService::new(router);
+        let mut stream = &ClientStream::new(stream);
         let handshake = Mutex::new(Some((Instant::now(), handshake_duration)));
         let service = service_fn(|mut request: Request<Incoming>| {
             let mut time = read_receipt_time(socket_fd);
@@ -174,30 +172,41 @@ impl Connection {
             extensions.insert(ReceiptTime(time));
             extensions.insert(CommandStart(compute_upper_bound(time) - age));
             let (is_draining, is_health_check) = (&is_draining, request.uri().path() == "/healthz");
-            router
-                .call(request)
-                .map_ok(move |response| match is_draining.load(Ordering::Relaxed) {
+            stream.set_phase(Phase::Handling);
+            router.call(request).map_ok(move |response| {
+                stream.set_phase(match is_stream(&response) {
+                    true => Phase::Streaming,
+                    false => Phase::Idle,
+                });
+                match is_draining.load(Ordering::Relaxed) {
                     true => announce_drain(response, is_health_check),
                     false => response,
-                })
+                }
+            })
         });
-        {
+        let serve_requests = async {
             let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)
                 .max_buf_size(MAX_BUFFER_BYTES)
                 .title_case_headers(true)
-                .serve_connection(TokioIo::new(&mut stream), service);
+                .half_close(true)
+                .serve_connection(TokioIo::new(stream), service);
             let mut connection = pin!(connection);
-            if shutdown
-                .run_until_cancelled(&mut connection)
-                .await
-                .is_none()
-            {
+            let result = shutdown.run_until_cancelled(&mut connection).await;
+            if result.is_none() {
                 connection.as_mut().graceful_shutdown();
                 let _ = connection.await;
-                return;
             }
+            result.is_some()
+        };
+        let must_linger = tokio::select! {
+            biased;
+            has_ended_before_shutdown = serve_requests => has_ended_before_shutdown,
+            () = stream.wait_for_disconnection() => false,
+        };
+        if !must_linger {
+            return;
         }
         // Closing a socket with unread input resets the connection, and a client that is still sending
         // a refused body would see that instead of the response.

@@ -112,13 +112,23 @@ impl GatewayClient {
             .bearer_auth(&self.api_token)
     }
 
+    /// Fails if the gateway stalls before `future` completes.
+    pub async fn run_until_stall<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            output = future => Ok(output),
+            error = self.wait_for_stall(PROBE_TIMEOUT) => Err(self.describe_connection_error(error)),
+        }
+    }
+
+    /// Returns the response, whatever its status.
+    pub async fn fetch_response(&self, request: RequestBuilder) -> Result<Response> {
+        let response = self.run_until_stall(request.send()).await?;
+        response.map_err(|error| self.describe_connection_error(error))
+    }
+
     /// Returns the response if its status is a success, and otherwise the gateway's message.
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
-        let response = tokio::select! {
-            response = request.send() => response,
-            error = self.wait_for_stall(PROBE_TIMEOUT) => Err(error),
-        };
-        let response = response.map_err(|error| self.describe_connection_error(error))?;
+        let response = self.fetch_response(request).await?;
         if response.status().is_success() {
             Ok(response)
         } else {
@@ -166,10 +176,7 @@ impl GatewayClient {
         request: RequestBuilder,
     ) -> Result<Document> {
         let response = self.send_request(request).await?;
-        response
-            .json()
-            .await
-            .context("cannot read the gateway's response")
+        (self.run_until_stall(response.json()).await?).context("cannot read the gateway's response")
     }
 
     pub fn describe_connection_error(&self, error: reqwest::Error) -> anyhow::Error {
@@ -185,15 +192,19 @@ impl GatewayClient {
         let url = format!("{}/healthz", self.get_gateway_url());
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            match self
+            let start_time = Instant::now();
+            // `CONNECT_TIMEOUT` is shorter, and can elapse on a link that an upload saturates.
+            while let Err(error) = self
                 .http_client
                 .get(&url)
                 .timeout(probe_timeout)
                 .send()
                 .await
+                && error.is_timeout()
             {
-                Err(error) if error.is_timeout() => return error,
-                _ => {}
+                if start_time.elapsed() >= probe_timeout {
+                    return error;
+                }
             }
         }
     }

@@ -128,8 +128,9 @@ async fn are_revoked(client: &GatewayClient, targets: &[CredentialStatus]) -> Re
     let is_target = |key_id: &str| targets.iter().any(|status| status.access_key_id == key_id);
     // A credential that has revoked itself cannot read the list.
     if (client.api_token.split_once('.')).is_some_and(|(key_id, _)| is_target(key_id)) {
-        let response = client.build_request(Method::GET, PATH).send().await;
-        let response = response.map_err(|error| client.describe_connection_error(error))?;
+        let response = client
+            .fetch_response(client.build_request(Method::GET, PATH))
+            .await?;
         return match response.status() {
             StatusCode::UNAUTHORIZED => Ok(response.json::<ErrorBody>().await.is_ok()),
             status if status.is_success() => Ok(false),

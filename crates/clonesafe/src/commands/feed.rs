@@ -102,7 +102,10 @@ async fn print_pages(
 
 async fn fetch_with_retries(client: &GatewayClient, path: &str) -> Result<FeedPage> {
     loop {
-        let error = match client.build_request(Method::GET, path).send().await {
+        let error = match client
+            .fetch_response(client.build_request(Method::GET, path))
+            .await
+        {
             Ok(response) if response.status().is_success() => match response.json().await {
                 Ok(page) => return Ok(page),
                 Err(error) => client.describe_connection_error(error),
@@ -114,7 +117,7 @@ async fn fetch_with_retries(client: &GatewayClient, path: &str) -> Result<FeedPa
                 read_error_response(response).await
             }
             Ok(response) => return Err(read_error_response(response).await),
-            Err(error) => client.describe_connection_error(error),
+            Err(error) => error,
         };
         print_diagnostic!("retrying: {error}");
         client.switch_gateway();

@@ -44,7 +44,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let mut stream = JsonLines::new(response);
     let mut is_empty = true;
     let advice = "the gateway stopped sending logs; run the command again";
-    while let Some(line) = stream.read_document::<LogLine>().await.context(advice)? {
+    while let Some(line) = stream
+        .read_document::<LogLine>(&client)
+        .await
+        .context(advice)?
+    {
         is_empty = false;
         let text = if options.json {
             serde_json::to_string(&line)?

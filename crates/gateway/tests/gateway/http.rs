@@ -116,6 +116,29 @@ async fn payload_limit_is_exact_and_needs_no_body() -> TestResult {
 }
 
 #[tokio::test]
+async fn half_closed_client_gets_its_responses() -> TestResult {
+    let cluster = Cluster::start_nodes(1).await?;
+    cluster.set_handlers_blocked(true);
+    let mut stream = TcpStream::connect(&cluster.gateway.address).await?;
+    let request = format!(
+        "POST {INVOKE_PATH} HTTP/1.1\r\nAuthorization: Bearer {API_TOKEN}\r\nContent-Length: 1\r\n\r\n7"
+    );
+    stream.write_all(request.repeat(2).as_bytes()).await?;
+    stream.shutdown().await?;
+    assert_eq!(stream.peek(&mut [0]).await?, 1, "the connection was closed");
+    cluster.set_handlers_blocked(false);
+    let mut text = String::new();
+    stream.read_to_string(&mut text).await?;
+    let responses = Vec::from_iter(text.split_inclusive("\r\n\r\n7"));
+    let is_success = |response: &&str| response.starts_with("HTTP/1.1 200 OK\r\n");
+    assert!(
+        responses.len() == 2 && responses.iter().all(is_success),
+        "{text}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn duplicates_share_a_dispatch_that_outlives_its_client() -> TestResult {
     let cluster = Cluster::start_nodes(2).await?;
     cluster.set_handlers_blocked(true);

@@ -57,7 +57,7 @@ pub async fn follow_rollout(
     let response = timeout(SILENCE_TIMEOUT, client.send_request(request)).await;
     let response = response.map_err(|_| anyhow!(unknown_outcome.clone()))??;
     let mut lines = JsonLines::new(response);
-    while let Ok(Some(event)) = lines.read_document().await {
+    while let Ok(Some(event)) = lines.read_document(client).await {
         match event {
             DeployEvent::Progress { message } => reporter.report_step(&message),
             DeployEvent::Notice { message } => reporter.report_notice(&message),

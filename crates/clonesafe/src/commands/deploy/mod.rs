@@ -107,10 +107,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 /// of the first release has no tickets.
 async fn reserve_ticket(client: &GatewayClient, name: &FunctionName) -> Result<Option<u64>> {
     let request = client.build_request(Method::POST, &format!("/v1/functions/{name}/tickets"));
-    let response = request
-        .send()
-        .await
-        .map_err(|error| client.describe_connection_error(error))?;
+    let response = client.fetch_response(request).await?;
     match response.status() {
         StatusCode::OK => Ok(Some(
             response
