@@ -11,6 +11,6 @@
 | The S3 session token went to another server | The library's client follows redirects | The gateway builds its own, and reports a redirect | `redirect_is_not_followed` |
 | `deploy` failed after 0.3 s of status 500 from S3 (bug 153) | Only throttling was retried for 20 s | So are 500, 502 and 504 | `request_is_repeated_while_the_server_fails` |
 
-**Open.** On a full directory store, revoked images are not erased. No fix was tried.
+A full directory store has [its own entry](135-full-store-erases-nothing.md).
 
 **Cost.** Two numbers such as `1234.5678 1234.5678` are now redacted as a card.

@@ -13,6 +13,7 @@ mod local_tree;
 #[cfg(feature = "memory-store")]
 mod memory_store;
 mod object;
+mod read_window;
 mod remote;
 mod source;
 mod store;

@@ -14,6 +14,7 @@ use clonesafe_protocol::rpc::{
 use clonesafe_transport::{ReplicaSet, Role, authorize_peer};
 use tonic::{Code, Request, Response, Status};
 
+use crate::read_window::ReadWindow;
 use crate::swarm::Tracker;
 use crate::{ObjectId, ObjectSink, ObjectStore, ParseObjectIdError, PeerDirectory, StoreError};
 
@@ -30,6 +31,7 @@ const CONNECTION_COUNT: usize = 4;
 pub struct RemoteStore {
     connections: Arc<[ReplicaSet; CONNECTION_COUNT]>,
     call_count: Arc<AtomicUsize>,
+    read_window: Arc<ReadWindow>,
 }
 
 impl RemoteStore {
@@ -39,6 +41,7 @@ impl RemoteStore {
         Self {
             connections: Arc::new(connections),
             call_count: Arc::default(),
+            read_window: Arc::new(ReadWindow::new()),
         }
     }
 
@@ -88,10 +91,13 @@ impl ObjectStore for RemoteStore {
             };
             StoreClient::new(channel).get_object(request).await
         };
-        let result = self
-            .select_connection()
-            .call_any_replica(CALL_TIMEOUT, send)
-            .await;
+        let call = async {
+            (self
+                .select_connection()
+                .call_any_replica(CALL_TIMEOUT, send))
+            .await
+        };
+        let result = self.read_window.run_read(call).await;
         let response = result.map_err(|status| convert_status(&status, Some(object_id)))?;
         object_id
             .verify_content(response.into_inner().content)

@@ -1,13 +1,15 @@
 //! The directory or S3 bucket that holds the encrypted objects.
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+use std::error::Error;
+use std::fs::{DirBuilder, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clonesafe_image::StoreError;
+use clonesafe_image::{StoreError, run_blocking};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -81,6 +83,8 @@ pub(super) struct Bucket {
     store: Arc<dyn ObjectStore>,
     prefix: Path,
     directory_name: &'static str,
+    /// Set for a directory store.
+    root_path: Option<PathBuf>,
 }
 
 impl Bucket {
@@ -93,7 +97,8 @@ impl Bucket {
                     error,
                 })?;
                 Ok(Self {
-                    store: Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)),
+                    store: Arc::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true)),
+                    root_path: Some(path),
                     prefix: Path::default(),
                     directory_name: OBJECT_DIRECTORY,
                 })
@@ -125,6 +130,7 @@ impl Bucket {
             .build()?;
         Ok(Self {
             store: Arc::new(store),
+            root_path: None,
             prefix,
             directory_name: OBJECT_DIRECTORY,
         })
@@ -135,6 +141,7 @@ impl Bucket {
         Self {
             store: Arc::clone(&self.store),
             prefix: self.prefix.clone(),
+            root_path: self.root_path.clone(),
             directory_name,
         }
     }
@@ -171,6 +178,49 @@ impl Bucket {
         result.map(drop).map_err(convert_error)
     }
 
+    /// [`Self::write_object`] for an object whose content is garbage. On a full filesystem, it deletes
+    /// that content first.
+    pub async fn replace_garbage(&self, name: &str, content: Vec<u8>) -> Result<(), StoreError> {
+        match self
+            .store
+            .put(&self.get_path(name), content.clone().into())
+            .await
+        {
+            Err(error) if is_storage_full(&error) => {
+                self.delete_object(name).await?;
+                self.write_object(name, content).await
+            }
+            result => result.map(drop).map_err(convert_error),
+        }
+    }
+
+    /// [`Self::write_object`] for a JSON document of at most `max_length` bytes, which fit into one block.
+    /// On a full filesystem, it overwrites the previous document in place.
+    pub async fn replace_document(
+        &self,
+        name: &str,
+        mut content: Vec<u8>,
+        max_length: usize,
+    ) -> Result<(), StoreError> {
+        let result = self
+            .store
+            .put(&self.get_path(name), content.clone().into())
+            .await;
+        match (result, &self.root_path) {
+            (Err(error), Some(root_path)) if is_storage_full(&error) => {
+                let path = root_path.join(self.directory_name).join(name);
+                content.resize(max_length.max(content.len()), b' ');
+                let overwrite_file = move || {
+                    let file = File::options().write(true).open(path)?;
+                    file.write_all_at(&content, 0)?;
+                    file.sync_data()
+                };
+                run_blocking(move || overwrite_file().map_err(|_| convert_error(error))).await
+            }
+            (result, _) => result.map(drop).map_err(convert_error),
+        }
+    }
+
     pub async fn delete_object(&self, name: &str) -> Result<(), StoreError> {
         match self.store.delete(&self.get_path(name)).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
@@ -197,6 +247,17 @@ fn split_url(text: &str) -> Option<(String, String, Path)> {
         bucket_name,
         parts.collect(),
     ))
+}
+
+fn is_storage_full(error: &object_store::Error) -> bool {
+    std::iter::successors(error.source(), |&cause| cause.source())
+        .filter_map(|cause| cause.downcast_ref::<io::Error>())
+        .any(|cause| {
+            matches!(
+                cause.kind(),
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+            )
+        })
 }
 
 fn convert_error(error: object_store::Error) -> StoreError {

@@ -141,7 +141,10 @@ impl ImageStore {
             marker: Some((database.write_marker().await).map_err(convert_database_error)?),
         };
         let document = serde_json::to_vec(&owner).expect("an owner is serializable");
-        owners.write_object(&name, document).await.map(|()| true)
+        owners
+            .replace_document(&name, document, MAX_OWNER_BYTES)
+            .await
+            .map(|()| true)
     }
 
     /// A store without the ID is accepted if it has most of the indexed objects, as after an upgrade

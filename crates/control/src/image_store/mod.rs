@@ -93,6 +93,14 @@ impl ImageStore {
 
     /// Returns the object's name in the bucket, and its content.
     async fn read_object(&self, object_id: ObjectId) -> Result<(String, Bytes), StoreError> {
+        self.try_read_object(object_id).await?
+    }
+
+    /// The inner error is the bucket's failure to read this object, and the outer one is any other.
+    async fn try_read_object(
+        &self,
+        object_id: ObjectId,
+    ) -> Result<Result<(String, Bytes), StoreError>, StoreError> {
         let Index { database, keys, .. } = self.get_index()?;
         let _permit = self.0.transfer_permits.acquire().await;
         let mut missing_name = None;
@@ -102,12 +110,16 @@ impl ImageStore {
             let name = name.map_err(convert_database_error)?;
             let name = name.filter(|name| missing_name.as_ref() != Some(name));
             let name = name.ok_or(StoreError::NotFound(object_id))?;
-            if let Some(stored) = self.0.bucket.read_object(&name, MAX_STORED_BYTES).await?
+            let stored = match self.0.bucket.read_object(&name, MAX_STORED_BYTES).await {
+                Ok(stored) => stored,
+                Err(error) => return Ok(Err(error)),
+            };
+            if let Some(stored) = stored
                 && !self.apply_tombstone(&name, &stored).await?
             {
                 let ring = keys.get_ring();
                 let content = run_blocking(move || decrypt_object(&ring, object_id, &stored));
-                return Ok((name, content.await?));
+                return Ok(Ok((name, content.await?)));
             }
             self.check_identity().await?;
             missing_name = Some(name);
@@ -150,17 +162,31 @@ impl ImageStore {
         let renewal = IndexChange::Renew {
             object_id: object_id.to_string(),
         };
+        let is_intact = match self.try_read_object(object_id).await {
+            // The store answers, so the fault may be this object's. A needless copy does no harm.
+            Ok(Err(error)) => {
+                self.check_identity().await?;
+                tracing::warn!(%object_id, %error, "replacing an unreadable object");
+                false
+            }
+            result => classify_read(result.flatten())?,
+        };
         // An object that has to be written costs no commit here, and its write counts as the upload.
-        Ok(!self.is_intact(object_id).await? || !self.get_index()?.apply_change(renewal).await?)
+        Ok(!is_intact || !self.get_index()?.apply_change(renewal).await?)
     }
 
     /// Unlike the calls of an upload, this does not keep the object from being collected.
     pub async fn is_intact(&self, object_id: ObjectId) -> Result<bool, StoreError> {
-        match self.read_object(object_id).await {
-            Ok(_) => Ok(true),
-            Err(StoreError::NotFound(_) | StoreError::Corrupt(_)) => Ok(false),
-            Err(error) => Err(error),
-        }
+        classify_read(self.read_object(object_id).await)
+    }
+}
+
+/// Returns whether the object is intact, unless the read has failed for another cause.
+fn classify_read<T>(result: Result<T, StoreError>) -> Result<bool, StoreError> {
+    match result {
+        Ok(_) => Ok(true),
+        Err(StoreError::NotFound(_) | StoreError::Corrupt(_)) => Ok(false),
+        Err(error) => Err(error),
     }
 }
 

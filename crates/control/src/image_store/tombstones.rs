@@ -28,7 +28,7 @@ impl ImageStore {
             }
             let erase_object = |name: String| async move {
                 let tombstone = build_tombstone(&keys.get_ring(), &name);
-                let write = self.0.bucket.write_object(&name, tombstone);
+                let write = self.0.bucket.replace_garbage(&name, tombstone);
                 write.await.map(|()| name)
             };
             let erasures = stream::iter(names).map(erase_object);
