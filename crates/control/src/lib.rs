@@ -4,6 +4,7 @@
 mod audit;
 mod cells;
 mod deploy;
+mod function_limit;
 mod function_logs;
 mod guarded_query;
 mod http;
@@ -25,11 +26,12 @@ use clonesafe_protocol::rpc::reservations_server::ReservationsServer;
 use clonesafe_telemetry::publish_probe;
 use clonesafe_transport::{NodeIdentity, accept_connections, build_server};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub use crate::cells::CellPeers;
 use crate::cells::{ControlCell, ReservationRelay, RetainedExport};
+use crate::function_limit::FunctionLimit;
 pub use crate::http::build_router;
 pub use crate::image_store::{BucketError, S3Location, StoreLocation, WRONG_STORE_MESSAGE};
 use crate::image_store::{ImageStore, LiveHosts};
@@ -37,6 +39,10 @@ use crate::monitoring::{GatewayProbe, Monitoring, record_activity};
 
 const MAX_DEPLOYMENT_COUNT: usize = 64;
 const MAX_LOG_READER_COUNT: usize = 16;
+/// Each holds up to one page in memory.
+const SHARED_FEED_READER_COUNT: usize = 128;
+/// Each run has a database connection of its own.
+const MAX_MIGRATION_RUN_COUNT: usize = 2;
 
 /// Returns when the HTTP API's certificate expires, if that is imminent.
 pub type FindCertificateExpiry = Box<dyn Fn() -> Option<SystemTime> + Send + Sync>;
@@ -57,11 +63,13 @@ pub struct ControlPlane {
     retained_export: RetainedExport,
     store: ImageStore,
     region: String,
-    deployment_permits: Arc<Semaphore>,
+    deployment_permits: FunctionLimit,
     /// Audits run one at a time, since each needs memory in proportion to the ledger.
     audit_lock: Arc<Mutex<()>>,
     monitoring: Monitoring,
-    log_permits: Arc<Semaphore>,
+    log_permits: FunctionLimit,
+    feed_permits: FunctionLimit,
+    migration_permits: FunctionLimit,
     shutdown: CancellationToken,
     find_certificate_expiry: FindCertificateExpiry,
 }
@@ -79,10 +87,12 @@ impl ControlPlane {
             retained_export: RetainedExport::default(),
             store: ImageStore::open_location(config.store_location)?,
             region: config.region,
-            deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),
+            deployment_permits: FunctionLimit::create_with_reserve(MAX_DEPLOYMENT_COUNT),
             audit_lock: Arc::default(),
             monitoring: Monitoring::new(),
-            log_permits: Arc::new(Semaphore::new(MAX_LOG_READER_COUNT)),
+            log_permits: FunctionLimit::create_with_reserve(MAX_LOG_READER_COUNT),
+            feed_permits: FunctionLimit::create_with_reserve(SHARED_FEED_READER_COUNT),
+            migration_permits: FunctionLimit::new(0, 1, MAX_MIGRATION_RUN_COUNT),
             shutdown: config.shutdown,
             find_certificate_expiry: config.find_certificate_expiry,
         })

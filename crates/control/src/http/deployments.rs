@@ -1,7 +1,5 @@
 //! The start of a deployment.
 
-use std::sync::Arc;
-
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -45,9 +43,10 @@ pub(super) async fn deploy_function(
     }
     objects::check_root(&control, &caller, &request.root_id).await?;
     let database = get_database(&control)?;
-    let permit = Arc::clone(&control.deployment_permits)
-        .try_acquire_owned()
-        .map_err(|_| ApiError::Refused("too many deployments are running".to_owned()))?;
+    let permit = (control
+        .deployment_permits
+        .try_acquire_permit(&function_name))
+    .ok_or_else(|| ApiError::Refused("too many deployments are running".to_owned()))?;
     let ticket = match request.ticket {
         None => reserve_ticket(&control, &function_name, start_time).await?,
         Some(ticket) => ticket,

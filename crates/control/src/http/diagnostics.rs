@@ -52,8 +52,9 @@ pub(super) async fn read_logs(
         let message = format!("`lines` must be at most {MAX_LINE_COUNT}, and `follow` a boolean");
         ApiError::InvalidRequest(message)
     })?;
-    let permit = Arc::clone(&control.log_permits).try_acquire_owned();
-    let permit = permit.map_err(|_| ApiError::Refused("too many clients read logs".to_owned()))?;
+    let permit = control.log_permits.try_acquire_permit(&function_name);
+    let permit =
+        permit.ok_or_else(|| ApiError::Refused("too many clients read logs".to_owned()))?;
     let reader = LogReader::new(control.invoke_path.cells.clone(), function_name);
     Ok(stream_events(async move |sender| {
         let transfer = reader.send_lines(lines.unwrap_or(100), follow, sender);

@@ -13,7 +13,6 @@ use clonesafe_protocol::identifiers::is_valid_request_id;
 use clonesafe_protocol::messages::{
     CancellationRequest, ChangeConfirmation, MessageQuery, MessageStatus, Redrive, RedriveRequest,
 };
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::database::get_database;
@@ -22,9 +21,6 @@ use super::{ControlState, FunctionName};
 use crate::ControlPlane;
 
 const CONFIRMATION: Json<ChangeConfirmation> = Json(ChangeConfirmation { is_applied: true });
-
-/// Each holds up to one page in memory.
-static FEED_READER_PERMITS: Semaphore = Semaphore::const_new(128);
 
 /// A handler's calls need no credential, so its deployment needs one that could make them.
 pub(super) fn check_call_targets(caller: &Caller, call_targets: &[String]) -> Result<(), ApiError> {
@@ -128,8 +124,8 @@ pub(super) async fn read_feed(
             "the query takes only `after`, and the integers `limit` and `wait_s`".to_owned(),
         )
     })?;
-    let _permit = (FEED_READER_PERMITS.try_acquire())
-        .map_err(|_| ApiError::Refused("too many reads of feeds are running".to_owned()))?;
+    let _permit = (control.feed_permits.try_acquire_permit(&function_name))
+        .ok_or_else(|| ApiError::Refused("too many reads of feeds are running".to_owned()))?;
     let messages = control.invoke_path.get_messages();
     let read = messages.read_feed(&function_name, &query);
     let page = match control.shutdown.run_until_cancelled(read).await {

@@ -7,15 +7,11 @@ use clonesafe_invoke::ApiError;
 use clonesafe_invoke::http::Caller;
 use clonesafe_protocol::api::{MigrationReport, MigrationRequest};
 use clonesafe_sql::{MigrationError, SqlError, apply_migrations};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::document::read_document;
 use super::{ControlState, FunctionName};
 use crate::cells::{copy_catalog, place_function};
-
-/// Each run has a database connection of its own.
-static RUN_PERMITS: Semaphore = Semaphore::const_new(2);
 
 pub(super) async fn migrate_function(
     State(control): ControlState,
@@ -29,7 +25,10 @@ pub(super) async fn migrate_function(
     let cell = (control.cells.iter()).find(|cell| placement.includes_cell(cell.index));
     let cell = cell.expect("a placement names a cell of the cluster");
     let database = cell.get_database()?;
-    let _permit = RUN_PERMITS.acquire().await;
+    let _permit = control
+        .migration_permits
+        .acquire_permit(&function_name)
+        .await;
     let ring = cell.get_keys()?.get_ring();
     caller
         .confirm_credential(&control.invoke_path, Instant::now())
