@@ -127,6 +127,10 @@ impl<Stream: Transport> AsyncRead for &ClientStream<Stream> {
         let mut state = self.0.lock();
         if let Some(byte) = state.lookahead.take_if(|_| buffer.remaining() > 0) {
             buffer.put_slice(&[byte]);
+            // A body would otherwise arrive byte by byte. After an error, the next read fails or ends too.
+            if buffer.remaining() > 0 {
+                let _ = Pin::new(&mut state.stream).poll_read(context, buffer);
+            }
             return Poll::Ready(Ok(()));
         }
         Pin::new(&mut state.stream).poll_read(context, buffer)
