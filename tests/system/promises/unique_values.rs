@@ -215,7 +215,12 @@ async fn upgrade_is_refused_while_objects_depend_on_the_replaced_tables() {
 
     let mut command = create_command();
     command.current_dir(cluster.get_path());
-    command.args(cluster.create_up_command().get_args());
+    let up_command = cluster.create_up_command();
+    command.args(
+        up_command
+            .get_args()
+            .skip_while(|argument| *argument != "up"),
+    );
     let output = run_command(command).await;
     let output = output.assert_failure("would see no new rows");
     for name in ["report", "warehouse", "export"] {
