@@ -8,6 +8,6 @@
 
 The fix's tester then revoked a version 10 s after its successor's deploy. The host had dropped it, and no longer knew its connections. It now remembers them until they end.
 
-The end of a lease is part of [bug 141](141-outbound-bytes-are-lost.md).
+The resets then caused [function errors](287-revocation-causes-function-errors.md). The end of a lease is part of [bug 141](141-outbound-bytes-are-lost.md).
 
 **Tests.** `revocation_drops_the_queued_bytes_of_a_closed_connection`, `revocation_resets_and_refuses_the_connections_of_a_running_handler` and `revocation_reaches_the_handler_of_a_version_that_the_host_has_dropped`. **Cost.** None.

@@ -159,6 +159,21 @@ async fn revocation_reaches_the_handler_of_a_version_that_the_host_has_dropped()
     revoke_running_handler(true).await;
 }
 
+#[tokio::test]
+async fn reset_by_a_revocation_causes_no_function_error() {
+    let cluster = Cluster::start_default().await;
+    let listener = deploy_paced_function(&cluster, "", 500).await;
+    let payload = json!({"action": "receive"});
+    let invoke = (cluster.get_client()).invoke_function("client", "request", payload);
+    let revoke = async {
+        let (stream, _) = listener.accept().await.unwrap();
+        (cluster.run_client(&["revoke", "client", "1"]).await).assert_success();
+        stream
+    };
+    let (response, _stream) = tokio::join!(invoke, revoke);
+    assert!(!response.is_function_error(), "{response:?}");
+}
+
 async fn revoke_running_handler(is_superseded: bool) {
     let cluster = Cluster::start_default().await;
     let listener = deploy_paced_function(&cluster, "", 500).await;

@@ -51,6 +51,8 @@ def handler(event, context):
             except OSError as error:
                 print(type(error).__name__, flush=True)
         return None
+    if event["action"] == "receive":
+        return socket.create_connection(("api.example.test", 80)).recv(1).decode()
     if event["action"] == "notify":
         for _ in range(event["count"]):
             with socket.create_connection(("api.example.test", 80)) as connection:

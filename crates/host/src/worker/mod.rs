@@ -50,6 +50,8 @@ pub enum WorkerError {
     Grant(#[from] GrantError),
     #[error("the host's lease has ended")]
     LeaseEnded,
+    #[error("the version is revoked")]
+    Revoked,
     #[error("the host cannot refresh the function's secrets")]
     StaleSecrets,
     #[error("the outbound bytes of earlier workers are still waiting for their destinations")]
@@ -290,6 +292,16 @@ impl Worker {
     }
 
     pub async fn wait_for_output(&mut self) -> Result<HandlerOutput, WorkerError> {
+        let result = self.receive_output().await;
+        // A revocation resets the handler's connections, which can cause any result or failure.
+        let routes = &self.version.routes;
+        match !routes.is_empty() && routes.deliveries.revocation.is_cancelled() {
+            true => Err(WorkerError::Revoked),
+            false => result,
+        }
+    }
+
+    async fn receive_output(&mut self) -> Result<HandlerOutput, WorkerError> {
         loop {
             if let Some(mut output) = self.handle_next_event().await? {
                 // The kernel can kill only a child, whose failure the result may report.
