@@ -5,7 +5,10 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
 
 use crate::error::skip_missing;
 
@@ -68,5 +71,22 @@ pub(crate) fn punch_hole(file: &File, offset: usize, length: usize) -> io::Resul
     match fallocate(file.as_raw_fd(), PUNCH_HOLE, offset, length) {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Makes the process that `command` starts inherit `file`, which is closed in every other child.
+#[allow(unsafe_code)]
+pub fn inherit_file(command: &mut Command, file: Arc<File>) {
+    const F_SETFD: c_int = 2;
+    unsafe extern "C" {
+        fn fcntl(descriptor: c_int, operation: c_int, ...) -> c_int;
+    }
+    // SAFETY: The closure keeps the descriptor open, and between `fork` and `exec` makes one system call that
+    // takes no pointer.
+    unsafe {
+        command.pre_exec(move || match fcntl(file.as_raw_fd(), F_SETFD, 0) {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        });
     }
 }

@@ -56,7 +56,7 @@ pub(crate) fn classify_file(path: &str) -> Option<(Versioning, u64)> {
 }
 
 /// Returns whether PostgreSQL never syncs the guarded file at `path`, and ignores its pages after a restart.
-pub(crate) fn is_volatile_file(path: &str) -> bool {
+pub fn is_volatile_file(path: &str) -> bool {
     VOLATILE_DIRECTORIES
         .iter()
         .any(|directory| path.starts_with(directory))

@@ -4,8 +4,8 @@
 //! for the current one. No checksum covers those, and a primary's next change to such a page replaces
 //! the intact copies on its standbys. So each segment file has a *map* with its pages' versions.
 //!
-//! Built as a shared library, this crate keeps the maps current inside PostgreSQL's processes. A
-//! member's agent links it to check and build them. See journal/decisions/page-guard.md.
+//! Built as a shared library, this crate keeps the maps current inside PostgreSQL's processes. The
+//! server's supervisor links it to check and build them. See journal/decisions/page-guard.md.
 
 mod error;
 mod files;
@@ -28,7 +28,8 @@ mod temporary_file;
 mod tests;
 
 pub use error::{GuardError, is_unreadable, skip_missing};
-pub use layout::{MAP_DIRECTORY, MAP_SUBDIRECTORIES, parse_relation_path};
+pub use files::inherit_file;
+pub use layout::{MAP_DIRECTORY, MAP_SUBDIRECTORIES, is_volatile_file, parse_relation_path};
 pub use page::PAGE_BYTES;
 pub use segment::Segment;
 pub use store::Store;

@@ -17,7 +17,7 @@ pub enum PostgresError {
         path: PathBuf,
         cause: io::Error,
     },
-    #[error("a member cannot load the page guard into {program}: {reason}")]
+    #[error("cannot load the page guard into {program}: {reason}")]
     UnguardedServer { program: PathBuf, reason: String },
     #[error("{directory} is in use by another process; stop it or use another directory")]
     DirectoryInUse { directory: PathBuf },
@@ -37,6 +37,11 @@ pub enum PostgresError {
          {marker_path} to accept that loss"
     )]
     DamagedCopy { marker_path: PathBuf, cause: String },
+    #[error(
+        "the database's files are damaged ({cause}), so queries could miss rows and payments could repeat; \
+         restore a backup, or create {marker_path} to accept that loss"
+    )]
+    DamagedData { marker_path: PathBuf, cause: String },
     #[error(
         "the copy was written over other data, whose files remain ({cause}), so queries could return deleted \
          rows; copy it into an empty directory, or create {marker_path} to accept that"

@@ -5,17 +5,20 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use clonesafe_page_guard::Store;
+
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
-use crate::files::{self, LockedDirectory, remove_path};
+use crate::files::{self, LockedDirectory};
 use crate::initdb::{
     DATA_DIRECTORY, SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command,
 };
 use crate::installation::{find_postgres_directory, run_program};
-use crate::integrity::LOSS_ACCEPTANCE_FILE;
+use crate::integrity::{GuardLibrary, LOSS_ACCEPTANCE_FILE, load_maps};
+use crate::member::control_data::{ControlData, inspect_control_file};
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
-use crate::restore::file_hashes::record_file_hashes;
+use crate::restore::file_hashes::{has_file_hashes, record_file_hashes, verify_file_hashes};
 use crate::restore::origin::{bind_data, check_data_origin};
 use crate::settings::{ServerSize, USER_NAME, build_settings, format_settings};
 use crate::writeback::TableWriteback;
@@ -30,6 +33,8 @@ pub struct PrivateServer {
     program_directory: PathBuf,
     account: Account,
     url: String,
+    /// `None` for a disposable server.
+    guard_library: Option<GuardLibrary>,
     _writeback: TableWriteback,
 }
 
@@ -58,6 +63,7 @@ impl PrivateServer {
             directory,
             program_directory,
             account,
+            guard_library: None,
             _writeback: TableWriteback::spawn(&data_directory),
             url: format!("postgresql://{USER_NAME}:{password}@127.0.0.1:{port}/postgres"),
         })
@@ -77,6 +83,11 @@ impl PrivateServer {
             .arg(self.directory.path.join(DATA_DIRECTORY));
         let settings_path = self.directory.path.join(SETTINGS_FILE);
         command.arg(format!("--config-file={}", settings_path.display()));
+        if let Some(library) = &self.guard_library {
+            // After a crash, only the next call can tell damage from a page that replay restores.
+            command.arg("--restart_after_crash=off");
+            library.guard_server(&mut command, &self.load_page_maps()?);
+        }
         Ok(command)
     }
 
@@ -101,13 +112,46 @@ impl PrivateServer {
         wait_for_connection(&self.url, timeout).await
     }
 
-    /// Refuses a backup or a copy, and makes later copies of the data recognizable.
-    pub fn renew_binding(&self) -> Result<()> {
+    /// Refuses a backup, a copy or damaged data, and makes later copies of the data recognizable. Each later
+    /// server runs under the page guard, and does not start on data that it has found damaged.
+    pub fn protect_data(&mut self) -> Result<()> {
         check_data_origin(&self.directory.path)?;
+        self.kill_remaining_processes()?;
         let data_directory = self.directory.path.join(DATA_DIRECTORY);
-        // A later copy must not inherit the consent.
-        remove_path(&data_directory.join(LOSS_ACCEPTANCE_FILE))?;
+        // The hashes are no evidence if another server has run since, or if replay has to repair unsynced files.
+        if has_file_hashes(&data_directory)
+            && self.read_control_data()?.is_shut_down
+            && let Err(PostgresError::DamagedCopy { marker_path, cause }) =
+                verify_file_hashes(&data_directory)
+        {
+            return Err(PostgresError::DamagedData { marker_path, cause });
+        }
+        self.guard_library = Some(GuardLibrary::prepare(
+            &self.program_directory,
+            &self.account,
+        )?);
+        // This consumes the operator's consent, which a later copy must not inherit.
+        self.load_page_maps()?;
         bind_data(&data_directory, &self.account)
+    }
+
+    /// Returns the store for the next server. No server may be running.
+    fn load_page_maps(&self) -> Result<Store> {
+        let data_directory = self.directory.path.join(DATA_DIRECTORY);
+        let control_data = self.read_control_data()?;
+        let store = Store::new(data_directory, control_data.has_checksums);
+        match load_maps(store, &self.account, control_data.redo_lsn)? {
+            (store, None) => Ok(store),
+            (store, Some(cause)) => {
+                let marker_path = store.data_directory.join(LOSS_ACCEPTANCE_FILE);
+                Err(PostgresError::DamagedData { marker_path, cause })
+            }
+        }
+    }
+
+    fn read_control_data(&self) -> Result<ControlData> {
+        let data_directory = self.directory.path.join(DATA_DIRECTORY);
+        inspect_control_file(&self.account, &self.program_directory, &data_directory)
     }
 
     /// Makes a server that is shutting down end its clients' connections, so that it can be restarted.

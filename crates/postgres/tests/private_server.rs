@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::Duration;
 
@@ -118,4 +119,123 @@ fn postmaster_exits_with_its_supervisor() {
         supervisor.join().unwrap()
     });
     assert!(postmaster.wait().unwrap().success());
+}
+
+fn prepare_protected_server(
+    directory: &Path,
+    port: &ReservedPort,
+) -> Result<PrivateServer, PostgresError> {
+    let mut server =
+        PrivateServer::prepare(directory, port.get_address().port(), ServerSize::Small)?;
+    server.protect_data().map(|()| server)
+}
+
+/// Creates the table `saved` with a synced row, stops the server with `signal`, and returns that table's path.
+async fn save_row(server: &PrivateServer, signal: Signal) -> PathBuf {
+    let postmaster = start_postmaster(server).await;
+    let client = connect_database(server.get_url()).await;
+    for statement in [
+        "CREATE TABLE saved WITH (autovacuum_enabled = off) AS SELECT 7 AS value",
+        "CHECKPOINT",
+    ] {
+        client.batch_execute(statement).await.expect("save");
+    }
+    let query = "SELECT current_setting('data_directory') || '/' || pg_relation_filepath('saved')";
+    let path: String = client.query_one(query, &[]).await.expect("query").get(0);
+    stop_postmaster(server, postmaster, signal).await;
+    path.into()
+}
+
+#[tokio::test]
+async fn stopped_server_with_a_zeroed_page_starts_only_after_the_loss_is_accepted() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+    let server = prepare_protected_server(directory.path(), &port).unwrap();
+    fs::write(save_row(&server, Signal::INT).await, [0; 8192]).unwrap();
+    drop(server);
+    let result = prepare_protected_server(directory.path(), &port);
+    let Err(PostgresError::DamagedData { marker_path, .. }) = result else {
+        panic!("the data was not refused as damaged");
+    };
+    fs::write(&marker_path, "").unwrap();
+    prepare_protected_server(directory.path(), &port).unwrap();
+    assert!(!marker_path.exists(), "the consent outlasts its start");
+}
+
+#[tokio::test]
+async fn crashed_server_starts_and_serves_no_zeroed_page() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+    let server = prepare_protected_server(directory.path(), &port).unwrap();
+    let path = save_row(&server, Signal::KILL).await;
+    let mut postmaster = start_postmaster(&server).await;
+    fs::write(path, [0; 8192]).unwrap();
+    let client = connect_database(server.get_url()).await;
+    let result = client.batch_execute("TABLE saved").await;
+    assert!(result.is_err(), "the zeroed page was used");
+    postmaster.wait().unwrap();
+    let result = server.create_command();
+    assert!(
+        matches!(result, Err(PostgresError::DamagedData { .. })),
+        "{result:?}"
+    );
+}
+
+async fn stop_postmaster(server: &PrivateServer, mut postmaster: Child, signal: Signal) {
+    kill_process(Pid::from_child(&postmaster), signal).expect("signal");
+    postmaster.wait().expect("wait");
+    server.finish_shutdown().expect("finish");
+}
+
+async fn count_rows(client: &Client, table_name: &str) -> i64 {
+    let query = format!("SELECT count(*) FROM {table_name}");
+    client.query_one(&query, &[]).await.expect("count").get(0)
+}
+
+/// A power loss after a shutdown can revert each file that the server has not synced.
+#[tokio::test]
+async fn server_starts_after_the_loss_of_unsynced_writes() {
+    for signal in [Signal::INT, Signal::QUIT] {
+        let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+        let server = prepare_protected_server(directory.path(), &port).unwrap();
+        let postmaster = start_postmaster(&server).await;
+        let client = connect_database(server.get_url()).await;
+        // The table exceeds the ring buffer of a bulk write, so its first pages are written without a sync.
+        let statement = "CREATE TABLE saved AS SELECT generate_series(1, 500000)";
+        client.batch_execute(statement).await.unwrap();
+        let query = "SELECT pg_relation_filepath('saved')";
+        let table_path: String = client.query_one(query, &[]).await.unwrap().get(0);
+        stop_postmaster(&server, postmaster, signal).await;
+        drop(server);
+        let lost_path = match signal {
+            Signal::INT => "pg_subtrans/0000",
+            _ => &table_path,
+        };
+        fs::write(directory.path().join("data").join(lost_path), "").unwrap();
+
+        let server = prepare_protected_server(directory.path(), &port).unwrap();
+        let postmaster = start_postmaster(&server).await;
+        let client = connect_database(server.get_url()).await;
+        assert_eq!(count_rows(&client, "saved").await, 500_000);
+        stop_postmaster(&server, postmaster, Signal::INT).await;
+    }
+}
+
+/// Unlike a member, a single server keeps these rows across a clean restart.
+#[tokio::test]
+async fn unlogged_table_keeps_its_rows_across_clean_restarts() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+    for start_count in 1..=3 {
+        let server = prepare_protected_server(directory.path(), &port).unwrap();
+        let postmaster = start_postmaster(&server).await;
+        let client = connect_database(server.get_url()).await;
+        for statement in [
+            "CREATE UNLOGGED TABLE IF NOT EXISTS cached (id serial PRIMARY KEY, value int)",
+            "INSERT INTO cached (value) SELECT generate_series(1, 2000)",
+            "DELETE FROM cached WHERE value > 1000",
+            "VACUUM cached",
+        ] {
+            client.batch_execute(statement).await.unwrap();
+        }
+        assert_eq!(count_rows(&client, "cached").await, start_count * 1000);
+        stop_postmaster(&server, postmaster, Signal::INT).await;
+    }
 }

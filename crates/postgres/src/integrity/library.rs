@@ -7,10 +7,10 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use clonesafe_page_guard::Store;
 use clonesafe_page_guard::preload::PROBE_VARIABLE;
+use clonesafe_page_guard::{Store, inherit_file};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 
 use crate::account::Account;
@@ -30,10 +30,10 @@ const REQUIRED_SETTINGS: [(u32, &str); 3] = [
     (18, "--file_copy_method=copy"),
 ];
 
-/// The library as a sealed file in memory, which child processes inherit. On the member's disk it
+/// The library as a sealed file in memory, which guarded programs inherit. On the member's disk it
 /// could be damaged itself, or be on a `noexec` mount.
 pub(crate) struct GuardLibrary {
-    descriptor: File,
+    descriptor: Arc<File>,
     major_version: u32,
 }
 
@@ -52,7 +52,7 @@ impl GuardLibrary {
             ));
         }
         let library = Self {
-            descriptor: write_library().with_path("write", "the page guard")?,
+            descriptor: Arc::new(write_library().with_path("write", "the page guard")?),
             major_version,
         };
         let mut command = account.create_command(&program, "KILL");
@@ -71,6 +71,9 @@ impl GuardLibrary {
     pub(crate) fn guard_command(&self, command: &mut Command, store: &Store) {
         let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
         command.env("LD_PRELOAD", path).envs(store.list_variables());
+        for file in store.table.iter().chain([&self.descriptor]) {
+            inherit_file(command, file.clone());
+        }
     }
 
     /// Makes `command`, which runs `postgres`, maintain and enforce the maps of `store`.
@@ -84,7 +87,7 @@ impl GuardLibrary {
 }
 
 fn write_library() -> io::Result<File> {
-    let mut file = create_inherited_file("clonesafe-page-guard")?;
+    let mut file = create_memory_file("clonesafe-page-guard")?;
     file.write_all(LIBRARY_BYTES)?;
     fcntl_add_seals(
         &file,
@@ -96,13 +99,12 @@ fn write_library() -> io::Result<File> {
 pub(super) fn attach_empty_table(mut store: Store) -> Result<Store> {
     let name = "clonesafe-page-versions";
     store.table = Some(Arc::new(
-        create_inherited_file(name).with_path("create", name)?,
+        create_memory_file(name).with_path("create", name)?,
     ));
     Ok(store)
 }
 
-/// Returns an empty file in memory, which child processes inherit.
-fn create_inherited_file(name: &str) -> io::Result<File> {
+fn create_memory_file(name: &str) -> io::Result<File> {
     // The tables are sparse files with offsets up to 2^62, where a write would raise SIGXFSZ.
     if let Some(limit) = getrlimit(Resource::Fsize).current {
         return Err(io::Error::other(format!(
@@ -111,7 +113,6 @@ fn create_inherited_file(name: &str) -> io::Result<File> {
     }
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let descriptor = fcntl_dupfd_cloexec(memfd_create(name, flags)?, MIN_DESCRIPTOR)?;
-    fcntl_setfd(&descriptor, FdFlags::empty())?;
     Ok(descriptor.into())
 }
 

@@ -26,6 +26,8 @@ pub(crate) const LOSS_ACCEPTANCE_FILE: &str = "pgsql_tmp_page_loss_accepted";
 pub(crate) const MEMBER_COPY_LABEL: &str = "clonesafe member copy";
 /// In the map directory. It has the kernel's boot ID from the last check.
 const BOOT_FILE: &str = "boot_id";
+/// In the map directory. It exists if a single server maintains the maps.
+const SINGLE_SERVER_FILE: &str = "single_server";
 const KERNEL_BOOT_FILE: &str = "/proc/sys/kernel/random/boot_id";
 /// Beside the data directory.
 const STAGED_MAP_DIRECTORY: &str = "page-maps.incomplete";
@@ -224,6 +226,28 @@ pub(crate) fn find_lost_page(
     remove_path(&store.map_directory.join(BOOT_FILE))?;
     let store = attach_empty_table(store.clone())?;
     Ok(recover_maps(&store, account, redo_lsn, true, &CancellationToken::new())?.damage)
+}
+
+/// Gives `store` a table for a single server that replays from `redo_lsn`, and describes any damage.
+pub(crate) fn load_maps(
+    store: Store,
+    account: &Account,
+    redo_lsn: u64,
+) -> Result<(Store, Option<String>)> {
+    let store = attach_empty_table(store)?;
+    let damage = recover_maps(&store, account, redo_lsn, false, &CancellationToken::new())?.damage;
+    if damage.is_none() {
+        (store.remove_reports()).with_path("remove the reports in", &store.map_directory)?;
+        if !has_single_server_maps(&store) {
+            write_private_file(&store.map_directory.join(SINGLE_SERVER_FILE), "", account)?;
+        }
+    }
+    Ok((store, damage))
+}
+
+/// Returns whether [`load_maps`] has accepted the maps of `store`, which no member calls.
+pub(crate) fn has_single_server_maps(store: &Store) -> bool {
+    store.map_directory.join(SINGLE_SERVER_FILE).exists()
 }
 
 /// Calls `visit_segment` concurrently for each segment of `store`.

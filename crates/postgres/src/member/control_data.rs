@@ -1,9 +1,13 @@
 //! The fields of `pg_controldata` as values. Their notation differs between versions.
 
+use std::path::Path;
+
 use super::context::{Context, DATA_DIRECTORY};
 use super::process_group::ProcessGroup;
 use super::timeline::parse_lsn;
+use crate::account::Account;
 use crate::error::{PostgresError, Result};
+use crate::installation::run_program;
 
 const PROGRAM_NAME: &str = "pg_controldata";
 
@@ -11,6 +15,8 @@ const PROGRAM_NAME: &str = "pg_controldata";
 pub(crate) struct ControlData {
     /// Whether the data was rewound or copied, and its recovery has not reached consistency.
     pub(super) is_incomplete: bool,
+    /// Whether a primary has shut down cleanly, so that its next start replays no WAL.
+    pub(crate) is_shut_down: bool,
     pub(super) is_shut_down_in_recovery: bool,
     /// Whether a server last used the data as a primary, and did not shut down.
     pub(super) is_crashed_primary: bool,
@@ -28,13 +34,23 @@ pub(super) async fn read_control_data(context: &Context) -> Result<ControlData> 
     parse_control_data(&run_controldata(context).await?)
 }
 
+/// Like [`read_control_data`], for `data_directory` outside a member. It blocks.
+pub(crate) fn inspect_control_file(
+    account: &Account,
+    program_directory: &Path,
+    data_directory: &Path,
+) -> Result<ControlData> {
+    let mut command = account.create_command(program_directory.join(PROGRAM_NAME), "KILL");
+    parse_control_data(&run_program(PROGRAM_NAME, command.arg(data_directory))?)
+}
+
 pub(super) async fn run_controldata(context: &Context) -> Result<String> {
     let mut command = context.create_command(context.program_directory.join(PROGRAM_NAME));
     command.arg(context.get_path(DATA_DIRECTORY));
     ProcessGroup::run_command(PROGRAM_NAME, command).await
 }
 
-pub(crate) fn parse_control_data(output: &str) -> Result<ControlData> {
+fn parse_control_data(output: &str) -> Result<ControlData> {
     Ok(ControlData {
         is_crashed_primary: parse_field(output, "Database cluster state:", |text| {
             Some(["in production", "shutting down", "in crash recovery"].contains(&text))
@@ -43,6 +59,9 @@ pub(crate) fn parse_control_data(output: &str) -> Result<ControlData> {
             Some(text != "0")
         })?,
         is_incomplete: parse_field(output, "Backup start location:", parse_lsn)? != 0,
+        is_shut_down: parse_field(output, "Database cluster state:", |text| {
+            Some(text == "shut down")
+        })?,
         is_shut_down_in_recovery: parse_field(output, "Database cluster state:", |text| {
             Some(text == "shut down in recovery")
         })?,
@@ -98,6 +117,7 @@ mod tests {
         ] {
             let expected = ControlData {
                 is_incomplete,
+                is_shut_down: false,
                 is_shut_down_in_recovery: true,
                 is_crashed_primary: false,
                 has_checksums: true,

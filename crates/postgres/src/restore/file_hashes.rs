@@ -1,4 +1,4 @@
-//! Finds an incomplete copy of a single server's stopped directory, which has neither page maps nor a manifest.
+//! Finds a change to a single server's stopped directory, or an incomplete copy of it.
 //!
 //! PostgreSQL would take a truncated file for a smaller table, and a zeroed page for an unused one.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
-use clonesafe_page_guard::{Store, skip_missing};
+use clonesafe_page_guard::{Store, is_volatile_file, skip_missing};
 
 use crate::account::Account;
 use crate::error::{IoContext, PostgresError, Result};
@@ -38,12 +38,12 @@ pub(super) fn clear_file_hashes(data_directory: &Path, account: &Account) -> Res
 }
 
 /// Whether the record is other than `null`, which implies that the data has had a binding.
-pub(super) fn has_file_hashes(data_directory: &Path) -> bool {
+pub(crate) fn has_file_hashes(data_directory: &Path) -> bool {
     fs::read(data_directory.join(RECORD_FILE)).is_ok_and(|bytes| bytes != b"null")
 }
 
 /// Refuses data that differs from its record, or has none, unless the operator has accepted that.
-pub(super) fn verify_file_hashes(data_directory: &Path) -> Result<()> {
+pub(crate) fn verify_file_hashes(data_directory: &Path) -> Result<()> {
     let marker_path = data_directory.join(LOSS_ACCEPTANCE_FILE);
     if marker_path.exists() {
         return Ok(());
@@ -74,7 +74,9 @@ pub(super) fn verify_file_hashes(data_directory: &Path) -> Result<()> {
 }
 
 fn find_difference(expected: &StoppedData, actual: &StoppedData) -> Option<String> {
-    (expected.iter()).find_map(
+    // No shutdown syncs a volatile file, and no server reads an earlier one's.
+    let mut durable_files = expected.iter().filter(|(path, _)| !is_volatile_file(path));
+    durable_files.find_map(
         |(path, (expected_size, expected_hash))| match actual.get(path) {
             None => Some(format!("{path} is missing")),
             Some((size, _)) if size != expected_size => Some(format!(

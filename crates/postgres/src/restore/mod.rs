@@ -35,9 +35,9 @@ use crate::files::{
     LockedDirectory, create_private_directory, remove_path, sync_parent, write_private_file,
 };
 use crate::initdb::DATA_DIRECTORY;
-use crate::installation::{find_postgres_directory, run_program};
-use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_valid_maps};
-use crate::member::control_data::{ControlData, parse_control_data};
+use crate::installation::find_postgres_directory;
+use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps};
+use crate::member::control_data::{ControlData, inspect_control_file};
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
 use crate::readiness::wait_for_connection;
@@ -181,7 +181,8 @@ impl RestoredData {
         let store = Store::new(self.get_path(DATA_DIRECTORY), control_data.has_checksums);
         let directory = &self.directory.path;
         // A base backup has a manifest. Without hashes, pending data has passed this check, and bound data is no copy.
-        if !has_valid_maps(&store)?
+        // A single server's maps do not show that it was stopped during the copy.
+        if (!has_valid_maps(&store)? || has_single_server_maps(&store))
             && !is_base_backup(directory)
             && (has_file_hashes(&store.data_directory)
                 || !(directory.join(PENDING_FILE).exists()
@@ -199,8 +200,11 @@ impl RestoredData {
     }
 
     fn read_control_data(&self) -> Result<ControlData> {
-        let mut command = self.create_command("pg_controldata");
-        parse_control_data(&run_program("pg_controldata", &mut command)?)
+        inspect_control_file(
+            &self.account,
+            &self.program_directory,
+            &self.get_path(DATA_DIRECTORY),
+        )
     }
 
     /// Refuses data without `recovery.signal` that was meant to replay an archive.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clonesafe_postgres::{PrivateServer, ServerSize};
 use rustix::process::Signal;
 
@@ -28,8 +28,8 @@ impl SingleDatabase {
     ) -> Result<Self> {
         let name = cell.format_node_name("database-0");
         let address = ports.reserve_for_database(&name)?;
-        let server = PrivateServer::prepare(directory, address.port(), size)?;
-        server.renew_binding()?;
+        let mut server = PrivateServer::prepare(directory, address.port(), size)?;
+        (server.protect_data()).with_context(|| format!("{name} cannot start"))?;
         Ok(Self {
             server: Arc::new(server),
             name,
