@@ -16,6 +16,7 @@ use crate::initdb::{
 use crate::installation::{find_postgres_directory, run_program};
 use crate::integrity::{GuardLibrary, LOSS_ACCEPTANCE_FILE, load_maps};
 use crate::member::control_data::{ControlData, inspect_control_file};
+use crate::member::reverted_control::repair_control_state;
 use crate::orphans::{escalate_shutdown, kill_server_processes};
 use crate::readiness::wait_for_connection;
 use crate::restore::file_hashes::{has_file_hashes, record_file_hashes, verify_file_hashes};
@@ -139,6 +140,7 @@ impl PrivateServer {
     fn load_page_maps(&self) -> Result<Store> {
         let data_directory = self.directory.path.join(DATA_DIRECTORY);
         let control_data = self.read_control_data()?;
+        repair_control_state(&data_directory, &control_data)?;
         let store = Store::new(data_directory, control_data.has_checksums);
         match load_maps(store, &self.account, control_data.redo_lsn)? {
             (store, None) => Ok(store),

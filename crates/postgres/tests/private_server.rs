@@ -239,3 +239,27 @@ async fn unlogged_table_keeps_its_rows_across_clean_restarts() {
         stop_postmaster(&server, postmaster, Signal::INT).await;
     }
 }
+
+#[tokio::test]
+async fn server_whose_control_file_has_reverted_keeps_its_later_commits() {
+    for signal in [Signal::INT, Signal::QUIT] {
+        let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+        let server = prepare_protected_server(directory.path(), &port).unwrap();
+        save_row(&server, Signal::INT).await;
+        let control_path = directory.path().join("data/global/pg_control");
+        let old_contents = fs::read(&control_path).unwrap();
+        let postmaster = start_postmaster(&server).await;
+        let client = connect_database(server.get_url()).await;
+        let statement = "INSERT INTO saved VALUES (8)";
+        client.batch_execute(statement).await.unwrap();
+        stop_postmaster(&server, postmaster, signal).await;
+        drop(server);
+        fs::write(&control_path, old_contents).unwrap();
+
+        let server = prepare_protected_server(directory.path(), &port).unwrap();
+        let postmaster = start_postmaster(&server).await;
+        let client = connect_database(server.get_url()).await;
+        assert_eq!(count_rows(&client, "saved").await, 2, "a commit was lost");
+        stop_postmaster(&server, postmaster, Signal::INT).await;
+    }
+}

@@ -22,7 +22,7 @@ pub(super) const CONTROL_FILE: &str = "data/global/pg_control";
 /// `pg_basebackup` and `pg_rewind` copy it. Data that was never restored has none.
 const HISTORY_FILE: &str = "data/clonesafe_history";
 /// `PG_CONTROL_MAX_SAFE_SIZE`. The checksum's offset below it depends on the version.
-const MAX_CONTROL_BYTES: usize = 512;
+pub(super) const MAX_CONTROL_BYTES: usize = 512;
 
 /// What the data directory of a stopped member holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,7 +151,12 @@ fn read_marker_length(directory: &Path) -> Option<u64> {
 /// Returns the control file's first field, if the file has its full size and a valid checksum.
 fn parse_system_id(control_file: &[u8]) -> Option<u64> {
     let bytes = control_file.get(..MAX_CONTROL_BYTES)?;
-    let system_id = bytes.first_chunk().copied().map(u64::from_ne_bytes);
+    find_checksum_offset(bytes)?;
+    bytes.first_chunk().copied().map(u64::from_ne_bytes)
+}
+
+/// Returns `None` unless the control file that starts with `bytes` has a valid checksum.
+pub(super) fn find_checksum_offset(bytes: &[u8]) -> Option<usize> {
     let mut offsets = (size_of::<u64>()..MAX_CONTROL_BYTES).step_by(size_of::<u32>());
-    system_id.filter(|_| offsets.any(|offset| has_checksum_at(bytes, offset)))
+    offsets.find(|offset| has_checksum_at(bytes, *offset))
 }

@@ -26,6 +26,7 @@ mod removal_records;
 mod replacement;
 mod replay_stall;
 mod retained_wal;
+pub(crate) mod reverted_control;
 mod term_record;
 pub(crate) mod timeline;
 mod wal_end;

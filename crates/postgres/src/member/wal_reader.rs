@@ -95,6 +95,15 @@ impl<'a> WalReader<'a> {
         Ok(false)
     }
 
+    /// Returns whether a valid record starts at `lsn`, and is followed by one that links to it.
+    pub(super) fn has_next_record(&mut self, lsn: u64) -> io::Result<bool> {
+        let Some((start_lsn, end_lsn)) = self.load_record(lsn, 0)? else {
+            return Ok(false);
+        };
+        Ok(self.load_record(end_lsn, 0)?.is_some()
+            && u64::from_ne_bytes(get_field(&self.record, PREVIOUS_LSN_OFFSET)) == start_lsn)
+    }
+
     /// Returns the end and the timeline of the last of the consecutive valid records from `start`, or
     /// `start` if there is none. Their files are synced. Only a record changes the timeline, because no
     /// checksum covers a page's header.

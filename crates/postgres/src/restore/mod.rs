@@ -38,6 +38,7 @@ use crate::initdb::DATA_DIRECTORY;
 use crate::installation::find_postgres_directory;
 use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps};
 use crate::member::control_data::{ControlData, inspect_control_file};
+use crate::member::reverted_control::repair_control_state;
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
 use crate::readiness::wait_for_connection;
@@ -161,6 +162,7 @@ impl RestoredData {
             self.check_absent_signal()?;
             self.write_file(PENDING_FILE, "")?;
             if !standby_path.exists() {
+                repair_control_state(&self.get_path(DATA_DIRECTORY), &self.read_control_data()?)?;
                 return Ok(None);
             }
             // Unlike crash recovery, archive recovery follows a standby's WAL to a later timeline.
