@@ -31,8 +31,7 @@ impl Versioning {
             // A hash index writes an unused page at its new end before it flushes that WAL record.
             Self::Lsn if is_unused_hash_page(page) || is_marked_as_new(page) => 0,
             Self::Lsn => {
-                // The upper half comes first.
-                let lsn = u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32) & !HASH_FLAG;
+                let lsn = read_page_lsn(page) & !HASH_FLAG;
                 (lsn.saturating_sub(2 * count_reserved_values(page))).max(MINIMUM_VERSION)
             }
             Self::Hash => hash_words(mix_lanes(page).map(u64::from)) | HASH_FLAG,
@@ -47,6 +46,11 @@ impl Versioning {
             _ => version,
         }
     }
+}
+
+/// Returns `pd_lsn`, whose upper half comes first.
+pub(crate) fn read_page_lsn(page: &Page) -> u64 {
+    u64::from_le_bytes(page.as_chunks().0[0]).rotate_left(32)
 }
 
 /// Returns whether a page with `version` satisfies `entry`.

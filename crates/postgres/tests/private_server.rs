@@ -1,12 +1,12 @@
 //! The private server, with real PostgreSQL processes.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, Command};
 use std::time::Duration;
 
-use clonesafe_postgres::{PostgresError, PrivateServer, ServerSize, TemporaryServer};
+use clonesafe_postgres::{PostgresError, PrivateServer, ServerSize, TemporaryServer, find_postgres_directory};
 use clonesafe_transport::ReservedPort;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls};
@@ -262,4 +262,27 @@ async fn server_whose_control_file_has_reverted_keeps_its_later_commits() {
         assert_eq!(count_rows(&client, "saved").await, 2, "a commit was lost");
         stop_postmaster(&server, postmaster, Signal::INT).await;
     }
+}
+
+#[tokio::test]
+async fn base_backup_fails_on_a_page_whose_header_is_garbage() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::pick().unwrap());
+    let server = prepare_protected_server(directory.path(), &port).unwrap();
+    let table_path = save_row(&server, Signal::INT).await;
+    let postmaster = start_postmaster(&server).await;
+    let program_directory = find_postgres_directory(&directory.path().join("data")).unwrap();
+    let mut command = Command::new(program_directory.join("pg_basebackup"));
+    command.args(["--target=blackhole", "--wal-method=none"]);
+    command.args(["--checkpoint=fast", "--dbname", server.get_url()]);
+    assert!(command.status().unwrap().success());
+
+    let table_file = fs::File::options().write(true).open(table_path).unwrap();
+    table_file.write_all_at(&[0xa5; 512], 0).unwrap();
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains("checksum verification failed"),
+        "the backup has copied the damaged page: {message}"
+    );
+    stop_postmaster(&server, postmaster, Signal::INT).await;
 }

@@ -4,6 +4,7 @@ use std::ffi::c_int;
 use std::io::{self, Seek, SeekFrom};
 use std::{ptr, slice};
 
+use super::base_backup::clear_invalid_lsns;
 use super::control_file::{track_descriptor, write_control_file};
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
 use super::temporary_files::{TemporaryDescriptor, forget_temporary_descriptor};
@@ -164,7 +165,9 @@ unsafe fn read_buffers(
         let offset = offset + byte_count;
         let length = match guarded_file {
             GuardedFile::Segment(Descriptor { segment, file, .. }) => {
-                segment.read_pages(file, bytes, offset)?
+                let length = segment.read_pages(file, bytes, offset)?;
+                clear_invalid_lsns(segment, &mut bytes[..length], offset);
+                length
             }
             GuardedFile::Temporary(descriptor) => {
                 descriptor.access_file(|record, file| record.read_bytes(file, bytes, offset))?

@@ -47,6 +47,7 @@ macro_rules! replace_function {
     };
 }
 
+mod base_backup;
 mod control_file;
 pub mod descriptor_calls;
 mod descriptors;
@@ -165,6 +166,12 @@ fn run_guarded<T>(failure_value: T, operation: impl FnOnce(&Guard) -> Result<T>)
     // SAFETY: The pointer is to this thread's `errno`.
     unsafe { *__errno_location() = error.raw_os_error().unwrap_or(EIO) };
     value
+}
+
+/// Returns the address of the symbol `name`, if the program exports it.
+fn find_symbol(name: &CStr) -> Option<*mut c_void> {
+    // SAFETY: `name` is a C string.
+    Some(unsafe { dlsym(RTLD_DEFAULT, name.as_ptr()) }).filter(|address| !address.is_null())
 }
 
 fn log_damage(description: &str) {

@@ -12,7 +12,7 @@ use std::mem::transmute;
 use std::os::unix::fs::FileExt;
 
 use super::control_file::track_descriptor;
-use super::{RTLD_DEFAULT, dlsym, make_path_relative, run_guarded};
+use super::{find_symbol, make_path_relative, run_guarded};
 use crate::error::skip_missing;
 
 const WAL_PAGE_BYTES: usize = 8192;
@@ -101,9 +101,6 @@ fn get_replayed_end() -> Option<(u32, u64)> {
     // SAFETY: The server exports these symbols with these types in each supported version, and a WAL
     // receiver is attached to the shared memory that has the LSN.
     unsafe {
-        let find_symbol = |name: &CStr| {
-            Some(dlsym(RTLD_DEFAULT, name.as_ptr())).filter(|address| !address.is_null())
-        };
         let backend_type = *find_symbol(c"MyBackendType")?.cast::<c_int>();
         let describe =
             transmute::<*mut c_void, DescribeBackend>(find_symbol(c"GetBackendTypeDesc")?);
