@@ -57,6 +57,11 @@ pub enum PostgresError {
         root: PathBuf,
     },
     #[error(
+        "{0} has another hard link, through which a trial could overwrite its original's files; copy the data \
+         again with `cp -a`, and without `-l`"
+    )]
+    SharedFile(PathBuf),
+    #[error(
         "the base backup lacks {0}, without which a recovery corrupts it; copy the backup again"
     )]
     MissingLabel(PathBuf),

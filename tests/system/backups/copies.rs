@@ -286,6 +286,8 @@ async fn trial_with_a_link_to_its_originals_files_is_refused() {
             "{relink}; rm -r trial/postgres/data/pg_wal; ln -s \"$PWD/data/postgres/data/pg_wal\" trial/postgres/data"
         ),
         "rm -r trial/postgres; ln -s \"$PWD/data/postgres\" trial".to_owned(),
+        format!("rm -r trial; cp -al data trial; {relink}"),
+        format!("{relink}; cp -al trial/postgres/disk trial/original-disk"),
     ] {
         run_script(
             &cluster,
@@ -301,6 +303,44 @@ async fn trial_with_a_link_to_its_originals_files_is_refused() {
     )
     .await;
     restore_to_printed_end(&cluster, "--data-dir trial --trial").await;
+}
+
+#[tokio::test]
+async fn trial_replays_a_new_tablespace_into_its_own_directory() {
+    let builder = Cluster::create_builder().set_host_count(0);
+    let mut cluster = builder.start_cluster().await;
+    let client = cluster.connect_database().await;
+    // The slot keeps the backup's WAL across the shutdown checkpoint.
+    let statement = "SELECT pg_create_physical_replication_slot('archive', true)";
+    client.batch_execute(statement).await.unwrap();
+    back_up_database(&cluster).await;
+    // The database account cannot enter the cluster's directory.
+    let disk = tempfile::tempdir().unwrap();
+    let location = disk.path().display();
+    let script = format!("chown --reference data/postgres/data {location}");
+    run_script(&cluster, &script).await;
+    for statement in [
+        &format!("CREATE TABLESPACE second LOCATION '{location}'"),
+        "CREATE TABLE payments TABLESPACE second AS SELECT generate_series(1, 1000)",
+    ] {
+        client.batch_execute(statement).await.unwrap();
+    }
+    cluster.stop_nodes();
+    let print_times = format!("find {location} -type f -printf '%p %T@\\n' | sort");
+    let script = format!(
+        "cp -a data trial; {print_times} > times; cd trial/postgres
+        mv data/pg_wal archive; rm -r data; cp -a ../../backup data; touch data/recovery.signal
+        echo \"restore_command = 'cp ../archive/%f %p'\" >> data/postgresql.auto.conf"
+    );
+    run_script(&cluster, &script).await;
+    restore_to_printed_end(&cluster, "--data-dir trial --trial").await;
+    run_script(&cluster, &format!("{print_times} | diff times - >&2")).await;
+
+    let script = format!("rm -r data {location}/*; mv trial data");
+    run_script(&cluster, &script).await;
+    cluster.restart_nodes().await;
+    let row_count = cluster.query_count("SELECT count(*) FROM payments").await;
+    assert_eq!(row_count, 1000);
 }
 
 #[tokio::test]

@@ -95,7 +95,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if cells.len() == 1 && arguments.cell.is_none() {
         report_restore(
             "the database",
-            &restore_directory(directory, &options).await?,
+            &restore_directory(directory, directory, &options).await?,
         );
         return Ok(());
     }
@@ -109,7 +109,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         directory.display()
     );
     for cell @ LocalCell(index) in cells {
-        let result = restore_directory(&cell.get_directory(directory), &options).await;
+        let result = restore_directory(&cell.get_directory(directory), directory, &options).await;
         let end_time = result.with_context(|| format!("cannot restore cell {index}"))?;
         report_restore(&format!("cell {index}"), &end_time);
     }
@@ -124,7 +124,8 @@ fn has_own_data(directory: &Path) -> bool {
     (find_database_directories(directory).iter()).any(|path| check_data_origin(path).is_ok())
 }
 
-async fn restore_directory(directory: &Path, options: &RestoreOptions) -> Result<String> {
+/// `directory` is that of one cell in `root`, which is `--data-dir`.
+async fn restore_directory(directory: &Path, root: &Path, options: &RestoreOptions) -> Result<String> {
     let [database_directory] = &require_database_directories(directory)?[..] else {
         bail!(
             "several members in {} have data; keep the directory of one, preferably the last primary's, \
@@ -133,7 +134,10 @@ async fn restore_directory(directory: &Path, options: &RestoreOptions) -> Result
         );
     };
     sync_filesystems(directory)?;
-    let mut server = RestoreServer::recover_data(database_directory).await?;
+    let mut server = match options.is_trial {
+ true => RestoreServer::recover_trial(database_directory, root).await?,
+ false => RestoreServer::recover_data(database_directory).await?,
+};
     let result = accept_restore(&server.format_url(), options).await;
     server.stop_server().await?;
     let end_time = result?;

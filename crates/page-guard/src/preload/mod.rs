@@ -55,6 +55,7 @@ pub mod path_calls;
 pub mod rewind_source;
 pub mod stream_calls;
 mod temporary_files;
+pub mod trial_links;
 mod wal;
 
 /// If this variable is set, the library prints its value once it is active.
@@ -96,6 +97,10 @@ unsafe extern "C" fn activate_guard() {
     // SAFETY: libc sets this string before it runs constructors.
     let program = unsafe { CStr::from_ptr(program_invocation_short_name) };
     let is_server = program == SERVER_PROGRAM;
+    if is_server && env::var_os(trial_links::TRIAL_ROOT_VARIABLE).is_some() {
+        // SAFETY: No other thread exists before `main`. `restore_command` may close the library's descriptor.
+        unsafe { env::remove_var("LD_PRELOAD") };
+    }
     let Some(store) =
         Store::read_environment(is_server).filter(|_| GUARDED_PROGRAMS.contains(&program))
     else {

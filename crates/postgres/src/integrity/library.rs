@@ -8,6 +8,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use clonesafe_page_guard::preload::PROBE_VARIABLE;
+use clonesafe_page_guard::preload::trial_links::TRIAL_ROOT_VARIABLE;
 use clonesafe_page_guard::{Store, inherit_file};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::fcntl_dupfd_cloexec;
@@ -69,11 +70,25 @@ impl GuardLibrary {
 
     /// Makes `command`, which runs `pg_basebackup` or `pg_rewind`, maintain the maps of `store`.
     pub(crate) fn guard_command(&self, command: &mut Command, store: &Store) {
-        let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
-        command.env("LD_PRELOAD", path).envs(store.list_variables());
-        for file in store.table.iter().chain([&self.descriptor]) {
-            inherit_file(command, file.clone());
+        self.preload_library(command);
+        command.envs(store.list_variables());
+        if let Some(table) = &store.table {
+            inherit_file(command, table.clone());
         }
+    }
+
+    /// Makes `command`, which runs `postgres` without maps, put each tablespace that it creates inside `root`.
+    pub(crate) fn confine_tablespaces(&self, command: &mut Command, root: &Path) -> Result<()> {
+        self.preload_library(command);
+        let root = root.canonicalize().with_path("resolve", root)?;
+        command.env(TRIAL_ROOT_VARIABLE, root);
+        Ok(())
+    }
+
+    fn preload_library(&self, command: &mut Command) {
+        let path = format!("/proc/self/fd/{}", self.descriptor.as_raw_fd());
+        command.env("LD_PRELOAD", path);
+        inherit_file(command, self.descriptor.clone());
     }
 
     /// Makes `command`, which runs `postgres`, maintain and enforce the maps of `store`.

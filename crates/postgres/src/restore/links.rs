@@ -1,13 +1,17 @@
 //! Keeps a trial's server from writing through a link into its original's files.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use walkdir::WalkDir;
 
 use super::manifest::read_tablespace_map;
 use crate::error::{IoContext, PostgresError, Result};
 use crate::initdb::DATA_DIRECTORY;
 
-/// Refuses the data in `directory` if its WAL, a tablespace or any other directory of it is outside `root`.
+/// Refuses the data in `directory` if its WAL, a tablespace or any other directory of it is outside `root`,
+/// or if one of its files has another hard link.
 pub fn check_trial_links(directory: &Path, root: &Path) -> Result<()> {
     let root = root.canonicalize().with_path("resolve", root)?;
     let data_directory = directory.join(DATA_DIRECTORY);
@@ -26,6 +30,14 @@ pub fn check_trial_links(directory: &Path, root: &Path) -> Result<()> {
         let target = path.canonicalize().with_path("resolve", &path)?;
         if !target.starts_with(&root) {
             return Err(PostgresError::SharedDirectory { path, target, root });
+        }
+        // The server writes its files in place.
+        for entry in WalkDir::new(&target) {
+            let entry = entry.with_path("list", &target)?;
+            let metadata = entry.metadata().with_path("inspect", entry.path())?;
+            if metadata.is_file() && metadata.nlink() > 1 {
+                return Err(PostgresError::SharedFile(entry.into_path()));
+            }
         }
     }
     Ok(())

@@ -36,7 +36,7 @@ use crate::files::{
 };
 use crate::initdb::DATA_DIRECTORY;
 use crate::installation::find_postgres_directory;
-use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps};
+use crate::integrity::{GuardLibrary, LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps};
 use crate::member::control_data::{ControlData, inspect_control_file};
 use crate::member::reverted_control::repair_control_state;
 use crate::member::start_restored_history;
@@ -72,10 +72,25 @@ impl RestoreServer {
     ///
     /// The server exits when the calling thread does.
     pub async fn recover_data(directory: &Path) -> Result<Self> {
+        Self::start_recovery(directory, None).await
+    }
+
+    /// Like [`Self::recover_data`], but a tablespace that the WAL creates outside `root` is put into `directory`.
+    pub async fn recover_trial(directory: &Path, root: &Path) -> Result<Self> {
+        Self::start_recovery(directory, Some(root)).await
+    }
+
+    async fn start_recovery(directory: &Path, trial_root: Option<&Path>) -> Result<Self> {
         let data = RestoredData::open_directory(directory)?;
+        let prepare_library = |_| GuardLibrary::prepare(&data.program_directory, &data.account);
+        let library = trial_root.map(prepare_library).transpose()?;
         let timeline = data.prepare_recovery()?;
         clear_file_hashes(&data.get_path(DATA_DIRECTORY), &data.account)?;
-        let mut command = tokio::process::Command::from(data.create_server_command()?);
+        let mut command = data.create_server_command()?;
+        if let Some((library, root)) = library.zip(trial_root) {
+            library.confine_tablespaces(&mut command, root)?;
+        }
+        let mut command = tokio::process::Command::from(command);
         command.args(timeline.map(|timeline| format!("--recovery_target_timeline={timeline}")));
         let run_path = data.get_path(RUN_DIRECTORY);
         let mut server = Self {
