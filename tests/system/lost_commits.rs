@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::process::Stdio;
 
 use clonesafe_postgres::TemporaryServer;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_postgres::NoTls;
 
@@ -63,6 +63,63 @@ async fn killed_node_without_a_configured_directory_detects_the_loss_of_its_last
     let statement = "UPDATE clonesafe.cluster_identity SET cluster_id = -cluster_id";
     client.batch_execute(statement).await.unwrap();
     run_node_until("lacks commits that were acknowledged").await;
+}
+
+#[tokio::test]
+async fn node_of_the_original_refuses_a_trial_restore_until_it_is_live() {
+    let mut server = TemporaryServer::start().await.unwrap();
+    let database_url = server.get_url().to_owned();
+    let directory = tempfile::tempdir().unwrap();
+    let create_local_command = |arguments: &str| {
+        let mut command = create_command();
+        command.current_dir(&directory).args(arguments.split(' '));
+        command.env("CLONESAFE_DATABASE_URL", &database_url);
+        command
+    };
+    let init_cluster = create_local_command("init-cluster --secrets-dir secrets");
+    run_command(init_cluster).await.assert_success();
+    let start_node = |name: &str| {
+        let state_directory = directory.path().join(name);
+        fs::create_dir_all(&state_directory).unwrap();
+        let mut command = create_local_command("lease --secrets-dir secrets --listen 127.0.0.1:0");
+        command.env("CLONESAFE_STATE_DIRECTORY", &state_directory);
+        command.stderr(File::create(state_directory.join("log")).unwrap());
+        let mut command = tokio::process::Command::from(command);
+        command.kill_on_drop(true).spawn().unwrap()
+    };
+    let wait_for_log = async |name: &str, text: &str| {
+        let log_path = directory.path().join(name).join("log");
+        let has_text = async || fs::read_to_string(&log_path).unwrap().contains(text);
+        wait_until(text, has_text).await;
+    };
+    let accept_restore = async |is_trial: bool| {
+        let statement = format!("CALL clonesafe.accept_restore({is_trial})");
+        let client = Cluster::connect_url(&database_url).await;
+        client.batch_execute(&statement).await.unwrap();
+    };
+    let mut node = start_node("live");
+    wait_for_log("live", "service is ready").await;
+
+    // To the paused node, the restarted server is another one behind the same address.
+    let pid = Pid::from_raw(node.id().unwrap().cast_signed()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    server.restart_server().await.unwrap();
+    accept_restore(true).await;
+    kill_process(pid, Signal::CONT).unwrap();
+    wait_for_log("live", "is a trial restore").await;
+    node.kill().await.unwrap();
+    let _live_node = start_node("live");
+    wait_for_log("live", "is a trial restore").await;
+
+    // A trial's node also uses the next trial.
+    for _ in 0..2 {
+        let mut trial_node = start_node("trial");
+        wait_for_log("trial", "service is ready").await;
+        trial_node.kill().await.unwrap();
+        accept_restore(true).await;
+    }
+    accept_restore(false).await;
+    wait_for_log("live", "service is ready").await;
 }
 
 #[tokio::test]

@@ -121,7 +121,8 @@ impl ServiceOptions {
     ) -> Result<ServiceNode> {
         let root_keys = load_root_keys(&self.secrets_dir)?;
         let state_directory = prepare_state_directory(role, &root_keys, url_index, &database_url)?;
-        open_state_directory(state_directory, &database_url)?;
+        let has_supervisor = env::var_os(SUPERVISOR_PID_VARIABLE).is_some();
+        open_state_directory(state_directory, &database_url, has_supervisor)?;
         if url_index == 0 {
             self.metrics.start_listener()?;
         }

@@ -35,6 +35,11 @@ pub enum DatabaseError {
     )]
     ForeignMarkers,
     #[error(
+        "the database is a trial restore, and this node has used its original; correct the URL, give a \
+         trial's node an empty state directory and restart it, or run `clonesafe restore --live`"
+    )]
+    TrialRestore,
+    #[error(
         "cannot read the primary's timeline: {0}; the server must support pg_current_wal_insert_lsn() \
          and pg_walfile_name(), and the role must be allowed to execute them"
     )]

@@ -4,12 +4,13 @@
 //! inexact: a transaction cannot know that of its own commit record, and a server that returns
 //! with an old disk reuses positions on the same timeline.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
 use crate::connection::Connection;
 use crate::marker_log::{MarkerLog, SavedMarker};
+use crate::state_directory::StateDirectory;
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
@@ -19,7 +20,15 @@ const FOREIGN_DATABASE_SQL: &str = "
     SELECT FROM clonesafe.cluster_identity
     WHERE cluster_id <> $1 AND EXISTS (SELECT FROM clonesafe.key_ring)";
 
+/// Has a row if the last restore was a trial of the database whose last restore was at `$1`. Only a live
+/// restore claims the image store.
+const TRIAL_SQL: &str = "
+    SELECT FROM clonesafe.history, clonesafe.image_store
+    WHERE $1 <= claimed_restore_us AND claimed_restore_us < restored_at_us";
+
 pub(crate) struct History {
+    /// Whether the URL leads to the database that belongs to the inherited markers, or to its replacement.
+    is_url_verified: bool,
     /// `None` in a process that is no node.
     log: Option<&'static MarkerLog>,
     state: Mutex<HistoryState>,
@@ -31,6 +40,8 @@ struct HistoryState {
     restored_at_us: i64,
     /// The ID of the database that the last check has reached.
     cluster_id: i64,
+    /// The start time of the server that has passed the last check.
+    server_started_at: Option<SystemTime>,
     /// One for each pooled connection.
     writer_ids: Vec<i64>,
     /// Each writer's record in the marker log.
@@ -42,17 +53,20 @@ struct HistoryState {
 }
 
 impl History {
-    pub(crate) fn new(log: Option<&'static MarkerLog>) -> Self {
+    pub(crate) fn new(state_directory: Option<&'static StateDirectory>) -> Self {
+        let log = state_directory.map(|directory| directory.marker_log);
         let mut inherited_markers = log.map_or_else(Vec::new, |log| log.inherited_markers.clone());
         // A restore has accepted the loss of the earlier ones.
         let get_origin = |marker: &SavedMarker| (marker.restored_at_us, marker.cluster_id);
         let last_origin = inherited_markers.iter().map(get_origin).max();
         inherited_markers.retain(|marker| Some(get_origin(marker)) == last_origin);
         Self {
+            is_url_verified: state_directory.is_some_and(|directory| directory.is_url_verified),
             log,
             state: Mutex::new(HistoryState {
                 restored_at_us: 0,
                 cluster_id: 0,
+                server_started_at: None,
                 writer_ids: Vec::new(),
                 record_indexes: Vec::new(),
                 sequences: Vec::new(),
@@ -117,6 +131,7 @@ impl History {
     pub(crate) async fn check_primary(
         &self,
         connection: &mut Connection,
+        server_started_at: SystemTime,
     ) -> Result<(), DatabaseError> {
         let known = self.state.lock().clone();
         if let Some(first) = known.inherited_markers.first() {
@@ -135,7 +150,19 @@ impl History {
         let origin = (known.restored_at_us, 0);
         let (restored_at_us, cluster_id) =
             check_markers(connection, &known.writer_ids, &known.sequences, origin).await?;
+        let used_restore_us = match known.server_started_at {
+            // `restore --online` on the server that this process is using has made it a trial's node.
+            Some(time) => (time != server_started_at).then_some(known.restored_at_us),
+            None if self.is_url_verified => None,
+            None => (known.inherited_markers.first()).map(|marker| marker.restored_at_us),
+        };
+        if let Some(used_restore_us) = used_restore_us.filter(|time| *time < restored_at_us)
+            && !(connection.query_rows(TRIAL_SQL, &[&used_restore_us]).await?).is_empty()
+        {
+            return Err(DatabaseError::TrialRestore);
+        }
         let mut state = self.state.lock();
+        state.server_started_at = Some(server_started_at);
         state.cluster_id = cluster_id;
         if restored_at_us > state.restored_at_us {
             state.restored_at_us = restored_at_us;

@@ -195,7 +195,7 @@ impl PrimaryTracker {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
         self.history.check_identity(&mut connection).await?;
-        self.history.check_primary(&mut connection).await?;
+        (self.history.check_primary(&mut connection, primary.started_at)).await?;
         self.check_key_ring(&mut connection).await?;
         if self.members.count_members() > 1 {
             let mut load_time = None;
@@ -251,7 +251,7 @@ impl PrimaryTracker {
             } = limit_poll(self.inspect_member(member_index, &mut connection, &mut restored_at_us))
                 .await?;
             let mut report = Ok(primary);
-            if primary.is_some() {
+            if let Some(Primary { started_at, .. }) = primary {
                 if !is_migrated {
                     apply_migrations(&mut connection).await?;
                     limit_poll(self.history.check_identity(&mut connection)).await?;
@@ -260,8 +260,8 @@ impl PrimaryTracker {
                     self.first_server_number.get_or_init(|| server_number);
                     is_migrated = true;
                 }
-                match limit_poll(self.history.check_primary(&mut connection)).await {
-                    Err(error @ (DatabaseError::LostHistory | DatabaseError::ForeignMarkers)) => {
+                match limit_poll(self.history.check_primary(&mut connection, started_at)).await {
+                    Err(error @ (DatabaseError::LostHistory | DatabaseError::ForeignMarkers | DatabaseError::TrialRestore)) => {
                         report = Err(error)
                     }
                     result => result?,
@@ -470,6 +470,7 @@ fn is_unreachable(error: &DatabaseError) -> bool {
         DatabaseError::UnsafeSetting { .. }
             | DatabaseError::LostHistory
             | DatabaseError::ForeignMarkers
+            | DatabaseError::TrialRestore
             | DatabaseError::NoReplicationWait
     )
 }

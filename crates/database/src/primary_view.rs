@@ -28,7 +28,7 @@ impl PrimaryView {
         if let Some(view) = node_view.as_ref().and_then(|view| view.upgrade()) {
             return Ok(view);
         }
-        let history = History::new(state_directory.map(|directory| directory.marker_log));
+        let history = History::new(state_directory);
         let members =
             MemberList::load_addresses(url, state_directory.map(|directory| &*directory.path))?;
         let save_changes = members.save_changes();

@@ -16,16 +16,19 @@ static STATE_DIRECTORIES: Mutex<Vec<&StateDirectory>> = Mutex::new(Vec::new());
 pub(crate) struct StateDirectory {
     database_url: String,
     pub(crate) path: PathBuf,
+    pub(crate) is_url_verified: bool,
     pub(crate) marker_log: &'static MarkerLog,
     pub(crate) view: Mutex<Weak<PrimaryView>>,
 }
 
-/// Every node calls this once for each database, before it opens a pool.
-pub fn open_state_directory(path: PathBuf, database_url: &str) -> Result<(), DatabaseError> {
+/// Every node calls this once for each database, before it opens a pool. `is_url_verified` if its supervisor
+/// has checked that `database_url` leads to the data beside `path`, which may be a trial restore.
+pub fn open_state_directory(path: PathBuf, database_url: &str, is_url_verified: bool) -> Result<(), DatabaseError> {
     let directory = StateDirectory {
         database_url: database_url.to_owned(),
         marker_log: MarkerLog::open_directory(&path)?,
         path,
+        is_url_verified,
         view: Mutex::default(),
     };
     (STATE_DIRECTORIES.lock()).push(Box::leak(Box::new(directory)));
