@@ -19,6 +19,11 @@ pub enum PostgresError {
     },
     #[error("cannot load the page guard into {program}: {reason}")]
     UnguardedServer { program: PathBuf, reason: String },
+    #[error(
+        "the PostgreSQL in {0} was built without LZ4, which a member needs to read its peers' WAL and tables; \
+         install a build with --with-lz4"
+    )]
+    MissingLz4(PathBuf),
     #[error("{directory} is in use by another process; stop it or use another directory")]
     DirectoryInUse { directory: PathBuf },
     #[error("cannot use {path}, and nothing in it was changed: {reason}")]

@@ -31,6 +31,18 @@ pub fn find_postgres_directory(data_directory: &Path) -> Result<PathBuf> {
         .ok_or(PostgresError::ServerNotFound)
 }
 
+/// Returns whether the server in `program_directory` was built with LZ4.
+pub fn has_lz4_support(program_directory: &Path) -> Result<bool> {
+    let mut command = Command::new(program_directory.join("postgres"));
+    // With `-C` as its first option, it also runs as root, and reads no data directory.
+    command.args(["-C", "wal_compression", "--wal_compression=lz4"]);
+    command.args(["--config-file=/dev/null", "--data_directory=/"]);
+    match run_program("postgres", command.current_dir("/")) {
+        Err(PostgresError::ProgramFailed { output, .. }) if output.contains("lz4") => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
 /// Returns the canonical path of the first file named `program` in `PATH`.
 fn find_in_path(program: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?)

@@ -22,7 +22,7 @@ mod writeback;
 
 pub use election::{DiskState, MEMBER_COUNT, Role, Status};
 pub use error::PostgresError;
-pub use installation::find_postgres_directory;
+pub use installation::{find_postgres_directory, has_lz4_support};
 pub use member::{
     MemberAddress, MemberZones, ReplicationConfig, accept_data_loss, fetch_statuses,
     read_postmaster_pid, replace_member, run_member,

@@ -13,7 +13,7 @@ use crate::files::{self, LockedDirectory};
 use crate::initdb::{
     DATA_DIRECTORY, SMALL_WAL_SEGMENT_MIB, STAGING_DIRECTORY, create_initdb_command,
 };
-use crate::installation::{find_postgres_directory, run_program};
+use crate::installation::{find_postgres_directory, has_lz4_support, run_program};
 use crate::integrity::{GuardLibrary, LOSS_ACCEPTANCE_FILE, load_maps};
 use crate::member::control_data::{ControlData, inspect_control_file};
 use crate::member::reverted_control::repair_control_state;
@@ -52,7 +52,7 @@ impl PrivateServer {
             initialize_data(&directory.path, &program_directory, &account)?;
         }
 
-        let mut settings = build_settings(size);
+        let mut settings = build_settings(size, has_lz4_support(&program_directory)?);
         settings.insert("listen_addresses", "127.0.0.1".to_owned());
         settings.insert("port", port.to_string());
         let settings_path = directory.path.join(SETTINGS_FILE);

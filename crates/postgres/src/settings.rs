@@ -7,7 +7,7 @@ pub(crate) const USER_NAME: &str = "clonesafe";
 
 pub(crate) const MAX_CONNECTIONS: &str = "300";
 
-const FIXED_SETTINGS: [(&str, &str); 25] = [
+const FIXED_SETTINGS: [(&str, &str); 23] = [
     ("fsync", "on"),
     ("full_page_writes", "on"),
     ("synchronous_commit", "on"),
@@ -24,9 +24,6 @@ const FIXED_SETTINGS: [(&str, &str); 25] = [
     ("bgwriter_delay", "20ms"),
     ("bgwriter_lru_maxpages", "1000"),
     ("backend_flush_after", "256kB"),
-    ("wal_compression", "lz4"),
-    // Commits compress large entries, and pglz is several times slower.
-    ("default_toast_compression", "lz4"),
     // Slot rows are updated constantly, so their dead versions must be removed often.
     // Vacuum also rewrites the new rows of each interval at once, and commits queue behind that WAL.
     ("autovacuum_naptime", "2s"),
@@ -43,6 +40,12 @@ const FIXED_SETTINGS: [(&str, &str); 25] = [
     ("log_line_prefix", "%m [%p] "),
 ];
 
+/// Commits compress large entries, and pglz is several times slower.
+const LZ4_SETTINGS: [(&str, &str); 2] = [
+    ("wal_compression", "lz4"),
+    ("default_toast_compression", "lz4"),
+];
+
 /// How much memory and disk a server uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -53,8 +56,8 @@ pub enum ServerSize {
     Machine,
 }
 
-/// Returns the settings for a server of `size`.
-pub(crate) fn build_settings(size: ServerSize) -> BTreeMap<&'static str, String> {
+/// Returns the settings for a server of `size`. Unless it `has_lz4`, it keeps PostgreSQL's default compression.
+pub(crate) fn build_settings(size: ServerSize, has_lz4: bool) -> BTreeMap<&'static str, String> {
     let (buffer_mib, wal_buffer_mib, wal_mib) = match size {
         ServerSize::Small => (64, 4, 256),
         ServerSize::Machine => {
@@ -71,8 +74,10 @@ pub(crate) fn build_settings(size: ServerSize) -> BTreeMap<&'static str, String>
         ("min_wal_size", wal_mib / 2),
     ];
     let sizes = sizes.map(|(name, mib)| (name, format!("{mib}MB")));
-    let fixed = FIXED_SETTINGS.map(|(name, value)| (name, value.to_owned()));
-    fixed.into_iter().chain(sizes).collect()
+    let compression = LZ4_SETTINGS.into_iter().filter(|_| has_lz4);
+    let fixed = FIXED_SETTINGS.into_iter().chain(compression);
+    let fixed = fixed.map(|(name, value)| (name, value.to_owned()));
+    fixed.chain(sizes).collect()
 }
 
 /// Returns `settings` in the format of `postgresql.conf`.

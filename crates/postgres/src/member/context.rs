@@ -18,7 +18,7 @@ use crate::election::{Generations, MEMBER_COUNT};
 use crate::error::{IoContext, PostgresError, Result};
 use crate::files::{LockedDirectory, create_private_directory, remove_path, stage_file};
 pub(super) use crate::initdb::DATA_DIRECTORY;
-use crate::installation::find_postgres_directory;
+use crate::installation::{find_postgres_directory, has_lz4_support};
 use crate::integrity::GuardLibrary;
 use crate::settings::USER_NAME;
 
@@ -79,6 +79,9 @@ impl Context {
             });
         }
         let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
+        if !has_lz4_support(&program_directory)? {
+            return Err(PostgresError::MissingLz4(program_directory));
+        }
         let account = Account::select(&program_directory, [directory.path.clone()])?;
         let context = Self {
             guard_library: GuardLibrary::prepare(&program_directory, &account)?,

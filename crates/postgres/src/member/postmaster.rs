@@ -229,7 +229,7 @@ fn list_settings(context: &Context) -> impl Iterator<Item = (&'static str, Strin
     } else {
         format!("ANY 1 ({peer_names})")
     };
-    let mut settings = build_settings(context.config.size);
+    let mut settings = build_settings(context.config.size, true);
     settings.extend(REPLICATION_SETTINGS.map(|(name, value)| (name, value.to_owned())));
     settings.extend([
         ("listen_addresses", address.ip().to_string()),

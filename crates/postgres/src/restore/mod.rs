@@ -35,7 +35,7 @@ use crate::files::{
     LockedDirectory, create_private_directory, remove_path, sync_parent, write_private_file,
 };
 use crate::initdb::DATA_DIRECTORY;
-use crate::installation::find_postgres_directory;
+use crate::installation::{find_postgres_directory, has_lz4_support};
 use crate::integrity::{GuardLibrary, LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps};
 use crate::member::control_data::{ControlData, inspect_control_file};
 use crate::member::reverted_control::repair_control_state;
@@ -245,10 +245,11 @@ impl RestoredData {
         remove_path(&self.get_path(RUN_DIRECTORY))?;
         create_private_directory(&self.get_path(RUN_DIRECTORY), &self.account)?;
         let mut command = self.create_command("postgres");
+        let has_lz4 = has_lz4_support(&self.program_directory)?;
         for (option, content) in [
             (
                 "config_file",
-                &*format_settings(&build_settings(ServerSize::Small)),
+                &*format_settings(&build_settings(ServerSize::Small, has_lz4)),
             ),
             ("hba_file", "local all all trust\n"),
             ("ident_file", ""),

@@ -224,8 +224,12 @@ fn check_setting((name, minimum): (&'static str, u64)) -> Check {
 
 fn check_postgres() -> Check {
     let result = clonesafe_postgres::find_postgres_directory(Path::new("/nonexistent"))
-        .map(|path| path.display().to_string())
-        .map_err(|_| "not found; only `clonesafe up` or `clonesafe database` needs it".to_owned());
+        .map_err(|_| "not found; only `clonesafe up` or `clonesafe database` needs it".to_owned())
+        .and_then(|path| match clonesafe_postgres::has_lz4_support(&path) {
+            Ok(true) => Ok(path.display().to_string()),
+            Ok(false) => Err("built without LZ4, which replicated members need".to_owned()),
+            Err(error) => Err(error.to_string()),
+        });
     Check::new(
         "PostgreSQL",
         Status::Warning,
