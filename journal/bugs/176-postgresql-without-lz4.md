@@ -7,6 +7,6 @@
 **Fix.** A single server and a restore ask the program, and otherwise keep PostgreSQL's default compression. A member refuses such a build with an error that names it, and `doctor` warns.
 A fallback on a member was rejected: its peers may write WAL and rows that it cannot read.
 
-**Test.** `server_without_lz4_runs_alone_and_is_refused_as_a_member`. It wraps an installed server in a script that rejects that value, so no real build without LZ4 has been tested.
+**Test.** `server_that_rejects_lz4_gets_no_setting_with_it`, which wraps the installed server in a script.
 
 **Cost.** Each start runs `postgres -C` once more.

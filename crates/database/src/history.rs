@@ -157,7 +157,10 @@ impl History {
             None => (known.inherited_markers.first()).map(|marker| marker.restored_at_us),
         };
         if let Some(used_restore_us) = used_restore_us.filter(|time| *time < restored_at_us)
-            && !(connection.query_rows(TRIAL_SQL, &[&used_restore_us]).await?).is_empty()
+            && !(connection
+                .query_rows(TRIAL_SQL, &[&used_restore_us])
+                .await?)
+                .is_empty()
         {
             return Err(DatabaseError::TrialRestore);
         }

@@ -195,7 +195,10 @@ impl PrimaryTracker {
             return Err(DatabaseError::Connection("the primary changed".into()));
         }
         self.history.check_identity(&mut connection).await?;
-        (self.history.check_primary(&mut connection, primary.started_at)).await?;
+        (self
+            .history
+            .check_primary(&mut connection, primary.started_at))
+        .await?;
         self.check_key_ring(&mut connection).await?;
         if self.members.count_members() > 1 {
             let mut load_time = None;
@@ -261,9 +264,11 @@ impl PrimaryTracker {
                     is_migrated = true;
                 }
                 match limit_poll(self.history.check_primary(&mut connection, started_at)).await {
-                    Err(error @ (DatabaseError::LostHistory | DatabaseError::ForeignMarkers | DatabaseError::TrialRestore)) => {
-                        report = Err(error)
-                    }
+                    Err(
+                        error @ (DatabaseError::LostHistory
+                        | DatabaseError::ForeignMarkers
+                        | DatabaseError::TrialRestore),
+                    ) => report = Err(error),
                     result => result?,
                 }
                 // Functions' SQL uses a selected primary without a connection of the pool.

@@ -23,7 +23,11 @@ pub(crate) struct StateDirectory {
 
 /// Every node calls this once for each database, before it opens a pool. `is_url_verified` if its supervisor
 /// has checked that `database_url` leads to the data beside `path`, which may be a trial restore.
-pub fn open_state_directory(path: PathBuf, database_url: &str, is_url_verified: bool) -> Result<(), DatabaseError> {
+pub fn open_state_directory(
+    path: PathBuf,
+    database_url: &str,
+    is_url_verified: bool,
+) -> Result<(), DatabaseError> {
     let directory = StateDirectory {
         database_url: database_url.to_owned(),
         marker_log: MarkerLog::open_directory(&path)?,

@@ -31,16 +31,14 @@ pub fn find_postgres_directory(data_directory: &Path) -> Result<PathBuf> {
         .ok_or(PostgresError::ServerNotFound)
 }
 
-/// Returns whether the server in `program_directory` was built with LZ4.
-pub fn has_lz4_support(program_directory: &Path) -> Result<bool> {
+/// Returns false if the server in `program_directory` rejects LZ4. Its start reports any other failure.
+pub fn has_lz4_support(program_directory: &Path) -> bool {
     let mut command = Command::new(program_directory.join("postgres"));
     // With `-C` as its first option, it also runs as root, and reads no data directory.
     command.args(["-C", "wal_compression", "--wal_compression=lz4"]);
-    command.args(["--config-file=/dev/null", "--data_directory=/"]);
-    match run_program("postgres", command.current_dir("/")) {
-        Err(PostgresError::ProgramFailed { output, .. }) if output.contains("lz4") => Ok(false),
-        result => result.map(|_| true),
-    }
+    command.args(["--config-file=/dev/null", "-D", "/"]);
+    let result = run_program("postgres", &mut command);
+    !matches!(result, Err(PostgresError::ProgramFailed { output, .. }) if output.contains("lz4"))
 }
 
 /// Returns the canonical path of the first file named `program` in `PATH`.
@@ -75,4 +73,33 @@ pub(crate) fn read_major_version(program: &Path) -> Option<u32> {
         .next()?
         .parse()
         .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::{ServerSize, build_settings};
+
+    #[test]
+    fn server_that_rejects_lz4_gets_no_setting_with_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let program_directory = find_postgres_directory(directory.path()).unwrap();
+        // The installed server rejects this unknown value as one without LZ4 rejects `lz4`.
+        let script = format!(
+            r#"exec {}/postgres $(echo "$@" | sed s/=lz4/=lz4-absent/)"#,
+            program_directory.display()
+        );
+        // A concurrent fork would inherit this process's descriptor, and make the script busy.
+        let mut command = Command::new("sh");
+        command.args([
+            "-c",
+            r#"printf '#!/bin/sh\n%s' "$0" >postgres; chmod 755 postgres"#,
+        ]);
+        run_program("sh", command.arg(script).current_dir(&directory)).unwrap();
+        for (path, expected_count) in [(&*program_directory, 2), (directory.path(), 0)] {
+            let settings = build_settings(ServerSize::Small, has_lz4_support(path));
+            let lz4_count = settings.values().filter(|value| *value == "lz4").count();
+            assert_eq!(lz4_count, expected_count, "{}", path.display());
+        }
+    }
 }

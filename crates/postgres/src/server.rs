@@ -52,7 +52,7 @@ impl PrivateServer {
             initialize_data(&directory.path, &program_directory, &account)?;
         }
 
-        let mut settings = build_settings(size, has_lz4_support(&program_directory)?);
+        let mut settings = build_settings(size, has_lz4_support(&program_directory));
         settings.insert("listen_addresses", "127.0.0.1".to_owned());
         settings.insert("port", port.to_string());
         let settings_path = directory.path.join(SETTINGS_FILE);

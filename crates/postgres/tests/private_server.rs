@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
-use clonesafe_postgres::{PostgresError, PrivateServer, ServerSize, TemporaryServer, find_postgres_directory};
+use clonesafe_postgres::{
+    PostgresError, PrivateServer, ServerSize, TemporaryServer, find_postgres_directory,
+};
 use clonesafe_transport::ReservedPort;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::{Client, NoTls};

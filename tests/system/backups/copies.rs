@@ -336,7 +336,10 @@ async fn trial_replays_a_new_tablespace_into_its_own_directory() {
     restore_to_printed_end(&cluster, "--data-dir trial --trial").await;
     run_script(&cluster, &format!("{print_times} | diff times - >&2")).await;
 
-    let script = format!("rm -r data {location}/*; mv trial data");
+    let script = format!(
+        "rm -r data {location}/*; mv trial data; cd data/postgres
+        ln -sfn \"$PWD\"/tablespace-* data/pg_tblspc/*"
+    );
     run_script(&cluster, &script).await;
     cluster.restart_nodes().await;
     let row_count = cluster.query_count("SELECT count(*) FROM payments").await;

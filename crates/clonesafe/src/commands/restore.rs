@@ -125,7 +125,11 @@ fn has_own_data(directory: &Path) -> bool {
 }
 
 /// `directory` is that of one cell in `root`, which is `--data-dir`.
-async fn restore_directory(directory: &Path, root: &Path, options: &RestoreOptions) -> Result<String> {
+async fn restore_directory(
+    directory: &Path,
+    root: &Path,
+    options: &RestoreOptions,
+) -> Result<String> {
     let [database_directory] = &require_database_directories(directory)?[..] else {
         bail!(
             "several members in {} have data; keep the directory of one, preferably the last primary's, \
@@ -135,9 +139,9 @@ async fn restore_directory(directory: &Path, root: &Path, options: &RestoreOptio
     };
     sync_filesystems(directory)?;
     let mut server = match options.is_trial {
- true => RestoreServer::recover_trial(database_directory, root).await?,
- false => RestoreServer::recover_data(database_directory).await?,
-};
+        true => RestoreServer::recover_trial(database_directory, root).await?,
+        false => RestoreServer::recover_data(database_directory).await?,
+    };
     let result = accept_restore(&server.format_url(), options).await;
     server.stop_server().await?;
     let end_time = result?;

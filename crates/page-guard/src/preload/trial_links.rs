@@ -41,8 +41,7 @@ fn relocate_tablespace(target: &Path, link: &Path) -> io::Result<Option<CString>
         return Ok(None);
     }
     let name = format!("tablespace-{}", tablespace_id.display());
-    let data_directory = env::current_dir()?;
-    let location = data_directory.with_file_name(&name);
+    let location = env::current_dir()?.with_file_name(name);
     let mut builder = DirBuilder::new();
     builder.recursive(true).mode(0o700).create(&location)?;
     // The server has just created its version's subdirectory in `target`, unless that existed.
@@ -52,7 +51,5 @@ fn relocate_tablespace(target: &Path, link: &Path) -> io::Result<Option<CString>
     for directory in location.ancestors().take(2) {
         File::open(directory)?.sync_all()?;
     }
-    // A relative link stays valid if the trial is moved.
-    let relative_location = Path::new("../..").join(name).into_os_string();
-    Ok(Some(CString::new(relative_location.into_vec())?))
+    Ok(Some(CString::new(location.into_os_string().into_vec())?))
 }

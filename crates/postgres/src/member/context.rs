@@ -79,7 +79,7 @@ impl Context {
             });
         }
         let program_directory = find_postgres_directory(&directory.path.join(DATA_DIRECTORY))?;
-        if !has_lz4_support(&program_directory)? {
+        if !has_lz4_support(&program_directory) {
             return Err(PostgresError::MissingLz4(program_directory));
         }
         let account = Account::select(&program_directory, [directory.path.clone()])?;

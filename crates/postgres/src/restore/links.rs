@@ -32,7 +32,8 @@ pub fn check_trial_links(directory: &Path, root: &Path) -> Result<()> {
             return Err(PostgresError::SharedDirectory { path, target, root });
         }
         // The server writes its files in place.
-        for entry in WalkDir::new(&target) {
+        let entries = WalkDir::new(&target).into_iter();
+        for entry in entries.filter_entry(|entry| entry.file_name() != "lost+found") {
             let entry = entry.with_path("list", &target)?;
             let metadata = entry.metadata().with_path("inspect", entry.path())?;
             if metadata.is_file() && metadata.nlink() > 1 {

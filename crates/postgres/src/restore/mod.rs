@@ -36,7 +36,9 @@ use crate::files::{
 };
 use crate::initdb::DATA_DIRECTORY;
 use crate::installation::{find_postgres_directory, has_lz4_support};
-use crate::integrity::{GuardLibrary, LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps};
+use crate::integrity::{
+    GuardLibrary, LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps,
+};
 use crate::member::control_data::{ControlData, inspect_control_file};
 use crate::member::reverted_control::repair_control_state;
 use crate::member::start_restored_history;
@@ -245,7 +247,7 @@ impl RestoredData {
         remove_path(&self.get_path(RUN_DIRECTORY))?;
         create_private_directory(&self.get_path(RUN_DIRECTORY), &self.account)?;
         let mut command = self.create_command("postgres");
-        let has_lz4 = has_lz4_support(&self.program_directory)?;
+        let has_lz4 = has_lz4_support(&self.program_directory);
         for (option, content) in [
             (
                 "config_file",

@@ -226,9 +226,8 @@ fn check_postgres() -> Check {
     let result = clonesafe_postgres::find_postgres_directory(Path::new("/nonexistent"))
         .map_err(|_| "not found; only `clonesafe up` or `clonesafe database` needs it".to_owned())
         .and_then(|path| match clonesafe_postgres::has_lz4_support(&path) {
-            Ok(true) => Ok(path.display().to_string()),
-            Ok(false) => Err("built without LZ4, which replicated members need".to_owned()),
-            Err(error) => Err(error.to_string()),
+            true => Ok(path.display().to_string()),
+            false => Err("built without LZ4, which replicated members need".to_owned()),
         });
     Check::new(
         "PostgreSQL",
