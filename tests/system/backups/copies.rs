@@ -338,7 +338,7 @@ async fn trial_replays_a_new_tablespace_into_its_own_directory() {
 
     let script = format!(
         "rm -r data {location}/*; mv trial data; cd data/postgres
-        ln -sfn \"$PWD\"/tablespace-* data/pg_tblspc/*"
+        ln -sfn \"$PWD\"/tablespaces/* data/pg_tblspc/*"
     );
     run_script(&cluster, &script).await;
     cluster.restart_nodes().await;

@@ -13,6 +13,8 @@ use crate::files::list_names;
 
 /// Has the canonical path of the directory that must contain each new tablespace.
 pub const TRIAL_ROOT_VARIABLE: &str = "CLONESAFE_GUARD_TRIAL_ROOT";
+/// Beside the data directory. It has the relocated tablespaces, and must belong to the server's account.
+pub const TABLESPACE_DIRECTORY: &str = "tablespaces";
 
 replace_function!([symlink](target: *const c_char, link: *const c_char) -> c_int, |original| {
     let [target_path, link_path] =
@@ -27,8 +29,8 @@ replace_function!([symlink](target: *const c_char, link: *const c_char) -> c_int
     }
 });
 
-/// If `link` is a trial's tablespace and `target` is outside the trial, creates an empty location beside the
-/// data directory, and returns it. Replay writes every file of a tablespace that it creates.
+/// If `link` is a trial's tablespace and `target` is outside the trial, creates an empty location in
+/// [`TABLESPACE_DIRECTORY`], and returns it. Replay writes every file of a tablespace that it creates.
 fn relocate_tablespace(target: &Path, link: &Path) -> io::Result<Option<CString>> {
     let (Some(root), Ok(tablespace_id)) = (
         env::var_os(TRIAL_ROOT_VARIABLE),
@@ -40,15 +42,15 @@ fn relocate_tablespace(target: &Path, link: &Path) -> io::Result<Option<CString>
     if target.canonicalize()?.starts_with(root) {
         return Ok(None);
     }
-    let name = format!("tablespace-{}", tablespace_id.display());
-    let location = env::current_dir()?.with_file_name(name);
+    let parent = env::current_dir()?.with_file_name(TABLESPACE_DIRECTORY);
+    let location = parent.join(tablespace_id);
     let mut builder = DirBuilder::new();
     builder.recursive(true).mode(0o700).create(&location)?;
     // The server has just created its version's subdirectory in `target`, unless that existed.
     for name in (list_names(&target)?.iter()).filter(|name| name.starts_with("PG_")) {
         builder.create(location.join(name))?;
     }
-    for directory in location.ancestors().take(2) {
+    for directory in [&location, &parent] {
         File::open(directory)?.sync_all()?;
     }
     Ok(Some(CString::new(location.into_os_string().into_vec())?))

@@ -17,6 +17,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use clonesafe_page_guard::Store;
+use clonesafe_page_guard::preload::trial_links::TABLESPACE_DIRECTORY;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
@@ -90,6 +91,8 @@ impl RestoreServer {
         clear_file_hashes(&data.get_path(DATA_DIRECTORY), &data.account)?;
         let mut command = data.create_server_command()?;
         if let Some((library, root)) = library.zip(trial_root) {
+            create_private_directory(&data.get_path(TABLESPACE_DIRECTORY), &data.account)?;
+            sync_parent(&data.get_path(TABLESPACE_DIRECTORY))?;
             library.confine_tablespaces(&mut command, root)?;
         }
         let mut command = tokio::process::Command::from(command);
