@@ -1,14 +1,11 @@
 //! Cancel keys, and `pg_cancel_backend`. A statement on the backend would run only after the one that
 //! it is meant to cancel, so the endpoint treats that call as a CancelRequest.
 
-use clonesafe_protocol::postgres::split_messages;
-
 use crate::binding::Binding;
-use crate::error::find_report_field;
 use crate::invocation_boundary::ConnectionId;
 
 /// The lowest process ID of a connection. Linux assigns none above 2^22.
-const FIRST_PID: u64 = 1 << 30;
+pub(crate) const FIRST_PID: u64 = 1 << 30;
 
 pub(crate) const SIGNAL_FUNCTIONS: [&str; 2] = ["pg_cancel_backend", "pg_terminate_backend"];
 pub(crate) const SIGNAL_MESSAGE: &str = "SQL rule 2: pg_cancel_backend works only as SELECT \
@@ -54,18 +51,6 @@ impl CancelTarget {
         };
         (FIRST_PID..1 << 31).contains(&pid).then_some(pid << 32)
     }
-}
-
-/// Returns whether `output` has the server's warning that a signal's target does not exist, for a
-/// process ID that a handshake can have reported. Only a routine's call reaches the server.
-pub(crate) fn has_undelivered_signal(output: &[u8]) -> bool {
-    let is_connection_pid = |word: &str| word.parse().is_ok_and(|pid: u64| pid >= FIRST_PID);
-    split_messages(output)
-        .filter(|message| message[0] == b'N')
-        .filter(|notice| find_report_field(notice, b'R') == Some("pg_signal_backend"))
-        .filter_map(|notice| find_report_field(notice, b'M'))
-        .flat_map(|text| text.split(|character: char| !character.is_ascii_digit()))
-        .any(is_connection_pid)
 }
 
 /// Returns the IDs for new connections. An ID is also the whole cancel key, which starts with the

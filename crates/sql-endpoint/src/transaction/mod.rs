@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clonesafe_faults::is_injected;
-use clonesafe_protocol::postgres::{REFUSAL_SQLSTATE, create_command, is_transient_sqlstate};
+use clonesafe_protocol::postgres::{
+    REFUSAL_SQLSTATE, create_command, is_transient_sqlstate, split_messages,
+};
 use clonesafe_protocol::rpc::{SqlFailure, SqlResponse, SqlStatement};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
@@ -26,9 +28,9 @@ pub(crate) use self::block::Caller;
 use self::descriptions::UnverifiedDescription;
 pub(crate) use self::read_only::create_notification_error;
 use self::session_code::names_lock_source;
-use crate::cancellation::{SIGNAL_MESSAGE, has_undelivered_signal};
+use crate::cancellation::{FIRST_PID, SIGNAL_MESSAGE};
 use crate::endpoint::WorkerState;
-use crate::error::{GuestError, find_error_code, find_error_field};
+use crate::error::{GuestError, find_error_code, find_error_field, find_report_field};
 use crate::invocation_boundary::ConnectionId;
 use crate::remote::{Begin, RemoteTransaction};
 use crate::server_failures::ServerFailures;
@@ -328,6 +330,18 @@ struct StatementError {
     error: GuestError,
     /// It precedes the caller's statements.
     is_in_setup: bool,
+}
+
+/// Returns whether `output` has the server's warning that a signal's target does not exist, for a
+/// process ID that a handshake can have reported. Only a routine's call reaches the server.
+fn has_undelivered_signal(output: &[u8]) -> bool {
+    let is_connection_pid = |word: &str| word.parse().is_ok_and(|pid: u64| pid >= FIRST_PID);
+    split_messages(output)
+        .filter(|message| message[0] == b'N')
+        .filter(|notice| find_report_field(notice, b'R') == Some("pg_signal_backend"))
+        .filter_map(|notice| find_report_field(notice, b'M'))
+        .flat_map(|text| text.split(|character: char| !character.is_ascii_digit()))
+        .any(is_connection_pid)
 }
 
 fn format_savepoint(index: usize) -> String {
