@@ -3,6 +3,7 @@
 mod go;
 mod java;
 mod libraries;
+mod minified_libraries;
 mod node;
 mod node_generators;
 mod node_late_work;

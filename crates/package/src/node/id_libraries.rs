@@ -23,7 +23,8 @@ pub(super) struct State {
     /// detects a pool of bytes without it.
     pub fingerprint: Option<&'static str>,
     /// For each release: a pattern whose `@` starts an expression that runs when the state is
-    /// created, and the arguments of `registerReseeder`.
+    /// created, and the arguments of `registerReseeder`. No `$name` may be in the scope of a parameter
+    /// such as `_`, which would shadow a minified variable.
     pub forms: &'static [(&'static str, &'static str)],
 }
 
@@ -133,14 +134,15 @@ pub(super) const STATES: &[State] = &[
         )],
     },
     // jsrsasign and others contain this generator. Its key is the pool from the time of loading, so
-    // each first use replaces that, also in a worker.
+    // each first use replaces that, also in a worker. A minifier moves `init` into the header of the
+    // loop, and may change its receiver to `($state = new Arcfour)`.
     State {
         package_name: "jsbn",
-        fingerprint: None,
+        fingerprint: Some("~nextBytes 65536 * Math.random() ... .@init( ... .next()"),
         forms: &[(
-            "~nextBytes $state.init(@$pool); for ($index = 0; $index < $pool.length; ++$index) \
-             $pool[$index] = 0",
-            "($pool.forEach((_, index) => $pool[index] = __clonesafeGenerateSeed()[0] & 255), \
+            "~nextBytes .init(@$pool); .. $index = 0; $index < $pool.length; ++$index) .. \
+             $pool[$index] = 0; ... $state.next()",
+            "($pool.forEach((_, index, bytes) => bytes[index] = __clonesafeGenerateSeed()[0] & 255), \
              () => $state = null)",
         )],
     },
@@ -171,15 +173,30 @@ pub(super) const STATES: &[State] = &[
             "() => { this.setPre(); this.initSeqAndInc() }, this",
         )],
     },
+    // The constructor's own seeding leaves few bits of the state random, so all of it is replaced.
+    State {
+        package_name: "pure-uuid",
+        fingerprint: Some("~UUID: @this.mul = .. 0x58, 0x51, 0xf4, 0x2d"),
+        forms: &[(
+            "~UUID: this.mask = .. this.state = @ .. this.inc .. this.next()",
+            "arguments[0] === undefined ? \
+             (generateSeed) => this.state = this.state.map(() => generateSeed()[0] & 255) : Boolean",
+        )],
+    },
     // mathjs passes the time as the seed. A saved state in the options continues a deliberate sequence.
+    // The library's own entropy is from the time of loading, so `$key`, into which the seed is mixed,
+    // starts with random bytes. A minifier may reuse `$seed` once that has been mixed in.
     State {
         package_name: "seedrandom",
-        fingerprint: None,
+        fingerprint: Some("~plugins @entropy: true|! ... .entropy ? [ ... .g("),
         forms: &[(
-            "~entropy : $seed, 3), $key); $cipher = @new $class($key)",
-            "!arguments[1]?.state?.S && \
-             ($seed == null || Number.isFinite($seed) && Math.abs($seed - Date.now()) < 6e4) ? \
-             (generateSeed) => $cipher = new $class([...new Uint8Array(new Uint32Array(generateSeed()).buffer)]) : Boolean",
+            ".entropy ? [$seed, .. ] : ... 3), @$key); $cipher = new",
+            "(($seed == null || arguments[1] == true || arguments[1]?.entropy) && \
+             $key.push(...new Uint8Array(new Uint32Array(__clonesafeGenerateSeed()).buffer)), \
+             !arguments[1]?.state?.S && \
+             ($key.length || Number.isFinite($seed) && Math.abs($seed - Date.now()) < 6e4) ? \
+             (generateSeed) => $cipher = new $cipher.constructor(\
+             [...new Uint8Array(new Uint32Array(generateSeed()).buffer)]) : Boolean)",
         )],
     },
     State {

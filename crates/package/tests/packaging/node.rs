@@ -52,3 +52,21 @@ fn bundled_id_library_in_an_unknown_form_is_refused() {
     let fixture = Fixture::new("echo 'function a(b){return b+=122192928e5}' > index.js");
     fixture.assert_refused(FIELDS, "mark uuid as external");
 }
+
+#[test]
+fn bundled_generator_in_an_unknown_form_is_refused() {
+    for (name, source) in [
+        (
+            "jsbn",
+            "p[i++]=65536*Math.random();function nextBytes(){s.init(p),p.fill(0);return s.next()}",
+        ),
+        ("pure-uuid", "this.mul=f(88,81,244,45);throw`UUID:`"),
+        (
+            "seedrandom",
+            "o={entropy:!0};new C(o.entropy?[s,p]:s??n.plugins).g(6)",
+        ),
+    ] {
+        let fixture = Fixture::new(&format!("echo '{source}' > index.js"));
+        fixture.assert_refused(FIELDS, &format!("mark {name} as external"));
+    }
+}
