@@ -17,8 +17,13 @@ pub enum PostgresError {
         path: PathBuf,
         cause: io::Error,
     },
-    #[error("a member cannot load the page guard into {program}: {reason}")]
+    #[error("cannot load the page guard into {program}: {reason}")]
     UnguardedServer { program: PathBuf, reason: String },
+    #[error(
+        "the PostgreSQL in {0} was built without LZ4, which a member needs to read its peers' WAL and tables; \
+         install a build with --with-lz4"
+    )]
+    MissingLz4(PathBuf),
     #[error("{directory} is in use by another process; stop it or use another directory")]
     DirectoryInUse { directory: PathBuf },
     #[error("cannot use {path}, and nothing in it was changed: {reason}")]
@@ -38,6 +43,11 @@ pub enum PostgresError {
     )]
     DamagedCopy { marker_path: PathBuf, cause: String },
     #[error(
+        "the database's files are damaged ({cause}), so queries could miss rows and payments could repeat; \
+         restore a backup, or create {marker_path} to accept that loss"
+    )]
+    DamagedData { marker_path: PathBuf, cause: String },
+    #[error(
         "the copy was written over other data, whose files remain ({cause}), so queries could return deleted \
          rows; copy it into an empty directory, or create {marker_path} to accept that"
     )]
@@ -51,6 +61,11 @@ pub enum PostgresError {
         target: PathBuf,
         root: PathBuf,
     },
+    #[error(
+        "{0} has another hard link, through which a trial could overwrite its original's files; copy the data \
+         again with `cp -a`, and without `-l`"
+    )]
+    SharedFile(PathBuf),
     #[error(
         "the base backup lacks {0}, without which a recovery corrupts it; copy the backup again"
     )]
