@@ -35,6 +35,11 @@ pub enum DatabaseError {
     )]
     ForeignMarkers,
     #[error(
+        "the database is a trial restore, and this node has used its original; correct the URL, give a \
+         trial's node an empty state directory and restart it, or run `clonesafe restore --live`"
+    )]
+    TrialRestore,
+    #[error(
         "cannot read the primary's timeline: {0}; the server must support pg_current_wal_insert_lsn() \
          and pg_walfile_name(), and the role must be allowed to execute them"
     )]
@@ -89,6 +94,11 @@ impl DatabaseError {
     pub(crate) fn is_unsupported(&self) -> bool {
         // Feature not supported, access rule violation, prerequisite state, internal error.
         self.has_code(&["0A", "42", "55000", "XX000"])
+    }
+
+    /// Returns whether a migration cannot proceed until the operator has dropped their own objects.
+    pub(crate) fn has_dependent_objects(&self) -> bool {
+        self.has_code(&["2BP01"])
     }
 
     fn has_code(&self, prefixes: &[&str]) -> bool {
