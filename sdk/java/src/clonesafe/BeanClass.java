@@ -195,8 +195,11 @@ final class BeanClass {
         for (Map.Entry<String, Method> entry : containerGetters.entrySet()) {
             String name = entry.getKey();
             JsonType containerType = type.resolveType(entry.getValue().getGenericReturnType());
-            Object elements = JsonBinder.bindValue(values.get(name), containerType, name);
-            addElements(entry.getValue().invoke(bean), elements, name);
+            Object container = entry.getValue().invoke(bean);
+            boolean isComputed = !isEmpty(container) && container != entry.getValue().invoke(bean);
+            if (!isComputed) {
+                addElements(container, JsonBinder.bindValue(values.get(name), containerType, name), name);
+            }
         }
         return bean;
     }

@@ -300,6 +300,9 @@ public final class JacksonTest {
 
         String order = "{\"alias\":[30],\"copies\":[{\"amountMinor\":30}],\"fees\":[30]}";
         compareDocuments(Map.class, MAPPER.readTree(order), encodeValue(bindPayload(DerivedContainers.class, order)));
+        String staleOrder = order.replace("\"amountMinor\":30", "\"amountMinor\":1");
+        Object recomputed = bindPayload(DerivedContainers.class, staleOrder);
+        compareDocuments(Map.class, MAPPER.readTree(order), encodeValue(recomputed));
         compareDocuments(Map.class, Map.of("total", 1250), encodeValue(bindPayload(PrivateOverload.class, PAYLOAD)));
 
         expectRefusal("other elements", () -> bindPayload(DerivedContainers.class, "{\"alias\":[1],\"fees\":[2]}"));
