@@ -23,6 +23,9 @@ def handler(event: dict[str, Any], context: clonesafe.Context) -> None:
         "call_ids": call_ids,
         "cancelled_id": cancelled_id,
     }
+    if event.get("is_invalid"):
+        # Only the database rejects U+0000, so the request shares a batch with valid ones.
+        execution["parent_id"] = "\0"
     ledger.stage_entries(context, [execution, {"id": execution_id}])
     if event.get("fails"):
         raise ValueError("failed on purpose")

@@ -18,6 +18,8 @@ use super::rules::Entry;
 
 /// Longer than a run, and shorter than the larger jumps of a clock.
 const DISTANT_DELAY_S: u32 = 24 * 3600;
+/// One request in this many is accompanied by one with an invalid entry.
+const INVALID_REQUEST_INTERVAL: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Request {
@@ -122,7 +124,10 @@ impl MessageLoad {
                     }
                 })
         });
-        let responses = try_join_all(Vec::from_iter(duplicates)).await?;
+        let (responses, ()) = tokio::try_join!(
+            try_join_all(Vec::from_iter(duplicates)),
+            self.send_invalid_request(index, &path)
+        )?;
         let mut cancellation_status = None;
         if is_event && generator.u8(..4) == 0 {
             // Close to the delivery.
@@ -145,6 +150,22 @@ impl MessageLoad {
             statuses: responses.iter().map(|(status, _)| *status).collect(),
             cancellation_status,
         })
+    }
+
+    /// The history omits the request, so its commit, or that of its call, violates `UncommittedMessage`.
+    async fn send_invalid_request(&self, index: usize, path: &str) -> Result<()> {
+        if index.is_multiple_of(INVALID_REQUEST_INTERVAL) {
+            let payload = json!({"is_invalid": true, "call_delays_s": [0]});
+            let answer = self
+                .client
+                .send_until_answered(index, Method::POST, path, |request| {
+                    request
+                        .header("idempotency-key", format!("invalid-{index}"))
+                        .json(&payload)
+                });
+            answer.await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the page has an entry.
