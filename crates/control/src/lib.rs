@@ -16,7 +16,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use clonesafe_database::{Database, Keys};
+use clonesafe_database::{CatalogFile, Database, Keys};
 use clonesafe_image::StoreService;
 use clonesafe_invoke::InvokePath;
 use clonesafe_protocol::rpc::activity_server::ActivityServer;
@@ -44,6 +44,7 @@ pub type FindCertificateExpiry = Box<dyn Fn() -> Option<SystemTime> + Send + Syn
 pub struct ControlConfig {
     /// In the order of the cells.
     pub cell_peers: Vec<CellPeers>,
+    pub catalog_file: Option<CatalogFile>,
     pub store_location: StoreLocation,
     pub region: String,
     pub shutdown: CancellationToken,
@@ -76,7 +77,7 @@ impl ControlPlane {
                 request_search_lock: Arc::default(),
             })),
             invoke_path,
-            retained_export: RetainedExport::default(),
+            retained_export: RetainedExport::load_file(config.catalog_file),
             store: ImageStore::open_location(config.store_location)?,
             region: config.region,
             deployment_permits: Arc::new(Semaphore::new(MAX_DEPLOYMENT_COUNT)),

@@ -19,7 +19,7 @@ const ENCRYPTED_COLUMNS: [(&str, &str, &[&str]); 2] = [
 ];
 
 /// The document of `export_catalog.sql`.
-pub struct CatalogExport(Value);
+pub struct CatalogExport(pub(crate) Value);
 
 /// What cell 0 has yet to merge.
 pub struct MergeStatus {

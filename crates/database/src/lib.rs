@@ -7,6 +7,7 @@
 mod audit;
 mod catalog;
 mod catalog_copy;
+mod catalog_file;
 mod cells;
 mod connection;
 mod credentials;
@@ -47,6 +48,7 @@ mod tls;
 pub use audit::OrphanEntries;
 pub use catalog::{StoredVersion, TrafficOutcome};
 pub use catalog_copy::{CatalogExport, MergeStatus};
+pub use catalog_file::CatalogFile;
 pub use cells::{CellError, check_layout, form_cells};
 pub use credentials::MAX_CREDENTIAL_COUNT;
 pub use error::DatabaseError;

@@ -11,7 +11,7 @@ pub use clonesafe_control::{
     BucketError, CellPeers, S3Location, StoreLocation, WRONG_STORE_MESSAGE,
 };
 use clonesafe_control::{ControlConfig, ControlPlane, build_router};
-use clonesafe_database::{CellError, Database, DatabaseError, Keys};
+use clonesafe_database::{CatalogFile, CellError, Database, DatabaseError, Keys};
 pub use clonesafe_invoke::routing::MAX_SNAPSHOT_AGE;
 use clonesafe_invoke::{Cell, InvokeConfig, InvokePath};
 use clonesafe_protocol::keys::RootKeys;
@@ -95,6 +95,10 @@ pub async fn run_gateway(
     let certificate = tls_certificate.clone();
     let control_config = ControlConfig {
         cell_peers: Vec::from_iter(config.cells.iter().map(|cell| cell.peers.clone())),
+        catalog_file: CatalogFile::find_file(
+            &config.cells[0].database_url,
+            config.root_keys.clone(),
+        ),
         store_location: config.store_location,
         region: config.region,
         shutdown: shutdown.clone(),

@@ -13,10 +13,9 @@ async fn wait_for_revocation(cluster: &Cluster) {
     .await;
 }
 
-#[tokio::test]
-async fn missed_revocation_reaches_a_cell_that_returns_while_the_catalog_is_down() {
-    let cluster = create_builder(2).start_cluster().await;
-    deploy_function(&cluster, "pay", "").await;
+/// Cell 1 returns when the result is dropped.
+async fn revoke_during_outage(cluster: &Cluster) -> Pause {
+    deploy_function(cluster, "pay", "").await;
     // `up` cannot restart the database while it is stopped itself.
     let supervisor_pause = Pause::stop_process(cluster.get_supervisor_pid());
     cluster.signal_node("cell-1-database-0", Signal::INT);
@@ -27,9 +26,34 @@ async fn missed_revocation_reaches_a_cell_that_returns_while_the_catalog_is_down
             .is_err()
     })
     .await;
-    run_client(&cluster, "revoke pay 1")
+    run_client(cluster, "revoke pay 1")
         .await
         .assert_failure("cell 1");
+    supervisor_pause
+}
+
+#[tokio::test]
+async fn missed_revocation_outlasts_the_gateways_restart() {
+    let cluster = create_builder(2).start_cluster().await;
+    let supervisor_pause = revoke_during_outage(&cluster).await;
+    // The command has waited 15 s for cell 1, and the gateway saves each change within a second.
+    let path = (cluster.get_data_directory()).join("state/gateway-0/catalog-export");
+    wait_until("the gateway has saved the export", async || path.exists()).await;
+    let catalog_pause = Pause::stop_process_tree(cluster.get_node("database-0").pid);
+    cluster.signal_node("gateway-0", Signal::KILL);
+    drop(supervisor_pause);
+    wait_for_revocation(&cluster).await;
+    drop(catalog_pause);
+    wait_until("the gateway has removed the export", async || {
+        !path.exists()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn missed_revocation_reaches_a_cell_that_returns_while_the_catalog_is_down() {
+    let cluster = create_builder(2).start_cluster().await;
+    let supervisor_pause = revoke_during_outage(&cluster).await;
     let _catalog_pause = Pause::stop_process_tree(cluster.get_node("database-0").pid);
     drop(supervisor_pause);
     wait_for_revocation(&cluster).await;

@@ -3,59 +3,112 @@
 //! state into a restored catalog. See journal/decisions/restored-cells.md.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clonesafe_database::CatalogExport;
+use clonesafe_database::{CatalogExport, CatalogFile};
 use clonesafe_faults::is_injected;
 use clonesafe_invoke::{ApiError, Cell, InvokePath};
 use clonesafe_protocol::cells::Placement;
+use clonesafe_protocol::keys::KeyRing;
 use clonesafe_transport::RepeatFilter;
 use futures::future::join_all;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::call_cell;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The last export from a time when a cell was down, for its return while cell 0 is down.
-#[derive(Default)]
-pub struct RetainedExport(watch::Sender<Option<Arc<CatalogExport>>>);
+pub struct RetainedExport {
+    /// With the key ring of cell 0.
+    latest: watch::Sender<Option<Arc<(CatalogExport, KeyRing)>>>,
+    file: Option<CatalogFile>,
+}
 
 impl RetainedExport {
+    pub fn load_file(file: Option<CatalogFile>) -> Self {
+        let export = file.as_ref().and_then(CatalogFile::read_export);
+        Self {
+            latest: watch::Sender::new(export.map(Arc::new)),
+            file,
+        }
+    }
+
     pub async fn refresh_continuously(&self, cells: &[Arc<Cell>]) -> Infallible {
+        let (mut is_saved, mut errors) = (false, RepeatFilter::default());
         loop {
             sleep(POLL_INTERVAL).await;
-            if cells[1..].iter().any(|cell| cell.is_database_silent()) {
-                // The routing table's poll reports an outage of cell 0.
-                let _ = self.refresh_export(&cells[0]).await;
+            // The routing table's poll reports an outage of cell 0.
+            let has_changed = match cells[1..].iter().any(|cell| cell.is_database_silent()) {
+                true => self.refresh_export(&cells[0]).await,
+                false => self.discard_export(cells).await,
+            };
+            if has_changed.unwrap_or(false) || !is_saved {
+                let result = self.update_file().await;
+                is_saved = result.is_ok();
+                if let Some(error) =
+                    errors.filter_error(result.err().map(|error| error.to_string()))
+                {
+                    tracing::warn!(error, "cannot update the file of the retained catalog");
+                }
             }
         }
     }
 
-    async fn refresh_export(&self, catalog_cell: &Cell) -> Result<(), ApiError> {
+    /// Returns whether the export has changed.
+    async fn refresh_export(&self, catalog_cell: &Cell) -> Result<bool, ApiError> {
         let catalog = catalog_cell.database.wait().await;
         let digest = catalog.compute_catalog_digest().await?;
-        if !(self.0.borrow().as_ref()).is_some_and(|export| export.has_digest(&digest)) {
-            let mut export = catalog.export_catalog().await?;
-            export.mark_as_retained();
-            self.0.send_replace(Some(Arc::new(export)));
+        if (self.latest.borrow().as_ref()).is_some_and(|latest| latest.0.has_digest(&digest)) {
+            return Ok(false);
         }
-        Ok(())
+        let mut export = catalog.export_catalog().await?;
+        export.mark_as_retained();
+        let ring = KeyRing::clone(&*catalog_cell.get_keys()?.get_ring());
+        self.latest.send_replace(Some(Arc::new((export, ring))));
+        Ok(true)
+    }
+
+    /// Discards the export once no cell needs it, so that its file keeps no deleted secret. Returns whether it did.
+    async fn discard_export(&self, cells: &[Arc<Cell>]) -> Result<bool, ApiError> {
+        if self.latest.borrow().is_none() {
+            return Ok(false);
+        }
+        for cell in &cells[1..] {
+            // A cell that fails now must not delay the next export.
+            let check = timeout(CHECK_TIMEOUT, has_current_copy(&cells[0], cell));
+            if !check.await.unwrap_or(Ok(false))? {
+                return Ok(false);
+            }
+        }
+        self.latest.send_replace(None);
+        Ok(true)
+    }
+
+    async fn update_file(&self) -> io::Result<()> {
+        let latest = self.latest.borrow().clone();
+        match (&self.file, latest.as_deref()) {
+            (Some(file), Some((export, ring))) => file.save_export(export, ring).await,
+            (Some(file), None) => file.remove_export().await,
+            (None, _) => Ok(()),
+        }
     }
 
     /// Imports each export once, when cell 0 is silent and `cell` is not.
     pub async fn import_continuously(&self, catalog_cell: &Cell, cell: &Cell) -> Infallible {
-        let mut exports = self.0.subscribe();
+        let mut exports = self.latest.subscribe();
         exports.mark_changed();
         while exports.changed().await.is_ok() {
             while !catalog_cell.is_database_silent() || cell.is_database_silent() {
                 sleep(POLL_INTERVAL / 5).await;
             }
-            let export = exports.borrow_and_update().clone();
-            if let Some(export) = export
-                && let Err(error) = import_catalog(catalog_cell, cell, &export).await
+            let latest = exports.borrow_and_update().clone();
+            if let Some((export, ring)) = latest.as_deref()
+                && let Err(error) = import_with_ring(cell, export, ring).await
             {
                 tracing::warn!(cell = cell.index, %error, "cannot import the retained catalog");
                 exports.mark_changed();
@@ -140,11 +193,17 @@ async fn import_catalog(
     cell: &Cell,
     export: &CatalogExport,
 ) -> Result<(), ApiError> {
-    let (catalog_ring, ring) = (
-        catalog_cell.get_keys()?.get_ring(),
-        cell.get_keys()?.get_ring(),
-    );
+    let catalog_ring = catalog_cell.get_keys()?.get_ring();
+    import_with_ring(cell, export, &catalog_ring).await
+}
+
+async fn import_with_ring(
+    cell: &Cell,
+    export: &CatalogExport,
+    catalog_ring: &KeyRing,
+) -> Result<(), ApiError> {
+    let ring = cell.get_keys()?.get_ring();
     Ok((cell.get_database()?)
-        .import_catalog(export, &catalog_ring, &ring)
+        .import_catalog(export, catalog_ring, &ring)
         .await?)
 }
