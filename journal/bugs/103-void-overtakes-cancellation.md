@@ -20,6 +20,8 @@ Deleted and revoked versions count, because their rows can still be in an outbox
 
 The tester of this fix found that a cell can lack the caller's version: a function that lives in one cell could gain `calls` while another was down.
 The deploy of a version with a target that the current one lacks now needs every cell (`new_call_target_needs_every_cell`).
+An outage between that check and the version's copy failed the deploy, but left a version that a qualifier or `promote` could select. So the deploy now stores the new targets in every cell's
+`call_sources` before it publishes, and waits 0.5 s for the gateways' caches (`cell_that_lacks_the_callers_version_searches_its_outbox`).
 
 ## Tests
 

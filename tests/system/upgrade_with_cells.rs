@@ -117,12 +117,27 @@ async fn cells_and_messages_of_the_last_release_survive_an_upgrade_and_a_downgra
     scenario.execute_in_cells(HOLD_OUTBOX_SQL).await;
     scenario.stage_calls("unforwarded", 0).await;
 
+    scenario
+        .execute_in_cells(
+            "CREATE TABLE old_routines AS SELECT oid, proname FROM pg_proc
+        WHERE pronamespace = 'clonesafe'::regnamespace AND proname <> 'skip_row'",
+        )
+        .await;
     scenario.cluster.restart_with_binary(Binary::Current).await;
     let script = "DROP FUNCTION skip_row CASCADE;
         UPDATE clonesafe.messages SET due_at = now() WHERE state = 'pending'";
     scenario.execute_in_cells(script).await;
     scenario.stage_calls("upgraded", 0).await;
     scenario.assert_each_request_committed_once().await;
+    // In a rolling upgrade, a call that waits for the migration's locks fails if its routine is dropped.
+    let query = "SELECT proname::text FROM old_routines WHERE oid NOT IN (SELECT oid FROM pg_proc)";
+    let database = scenario.cluster.connect_cell(0).await;
+    let rows = database.query(query, &[]).await.unwrap();
+    let dropped_names = Vec::from_iter(rows.iter().map(|row| row.get::<_, String>(0)));
+    assert!(
+        dropped_names.is_empty(),
+        "the migrations dropped {dropped_names:?}"
+    );
 
     for (binary, prefix) in [
         (Binary::LastRelease, "downgraded"),

@@ -10,6 +10,9 @@ CREATE TABLE clonesafe.unmerged_cells (
 -- In another cell: the versions that are revoked only because a restored catalog lacks them.
 CREATE TABLE clonesafe.lost_versions (version_id bigint PRIMARY KEY);
 
+-- In another cell: the revoked credentials, also those that a restored catalog lacks and a later backup can have.
+CREATE TABLE clonesafe.revoked_access_keys (access_key_id text PRIMARY KEY);
+
 -- The functions whose placement differs between cells. Any of those cells can have a request ID, so none commits one.
 CREATE TABLE clonesafe.placement_conflicts (
     function_name text PRIMARY KEY,
@@ -37,9 +40,6 @@ FROM clonesafe.history;
 CREATE OR REPLACE VIEW clonesafe.current_cell AS
 SELECT * FROM clonesafe.cell WHERE imported_restore_us = (SELECT restored_at_us FROM clonesafe.history);
 
--- It gains a parameter with a default.
-DROP PROCEDURE IF EXISTS clonesafe.form_cell(bigint[], bigint, integer, integer);
-
 -- The rows of the outbox that another cell has applied. Each stays for that cell's retention period, and returns
 -- to the outbox if a restore of that cell has lost it.
 CREATE TABLE clonesafe.forwarded_messages (
@@ -51,6 +51,9 @@ CREATE TABLE clonesafe.forwarded_messages (
     -- Of the target's retention clock.
     target_tick integer NOT NULL,
     source_index integer,
+    source_count integer,
+    source_origin text,
+    is_after_restore boolean,
     kind text NOT NULL,
     function_name text COLLATE "C",
     request_id text COLLATE "C",
@@ -68,20 +71,30 @@ CREATE TABLE clonesafe.message_receipts (
     message_id bigint,
     source_cell integer NOT NULL,
     retention_tick integer NOT NULL,
-    -- With caller and source_request_id, it names the same call in every execution of the staging request.
+    -- With caller and source_request_id, it names the same call in every execution that has the same source_count.
     source_index integer,
+    source_count integer,
     function_name text COLLATE "C",
     request_id text COLLATE "C",
     caller text NOT NULL,
     source_request_id text COLLATE "C",
+    -- The origin of the staging request, if that was a call. It replaces an ID that differs between executions.
+    source_origin text COLLATE "C",
     PRIMARY KEY (function_name, request_id, message_id)
 ) WITH (vacuum_truncate = false);
 CREATE INDEX ON clonesafe.message_receipts (source_cell, retention_tick);
-CREATE INDEX ON clonesafe.message_receipts (source_request_id, source_index);
-
--- They gain parameters with defaults.
-DROP PROCEDURE IF EXISTS clonesafe.claim_outbox, clonesafe.enqueue_messages;
+CREATE INDEX ON clonesafe.message_receipts (source_request_id);
+CREATE INDEX ON clonesafe.message_receipts (source_origin) WHERE source_origin IS NOT NULL;
 
 -- For a staged call, a digest of its source, which is the same in every execution of the staging request, unlike its
--- default request ID. It is the source_request_id of the messages that its delivery stages.
+-- default request ID. It is the source_origin of the messages that its delivery stages.
 ALTER TABLE clonesafe.messages ADD origin text;
+
+-- is_after_restore: the call descends from a request that a restored cell can have executed twice.
+-- is_compared: a suspended call repeats no call of a lost execution.
+ALTER TABLE clonesafe.outbox ADD source_origin text, ADD is_after_restore boolean, ADD is_compared boolean;
+
+-- A repeated call has the request IDs of the lost execution's calls in lost_request_ids, and each of those has its ID
+-- in repeated_request_ids. Only a staged cancellation follows this link: an operator's removes the dead letter.
+ALTER TABLE clonesafe.messages ADD is_after_restore boolean, ADD has_staged_cancellation boolean,
+    ADD lost_request_ids text[], ADD repeated_request_ids text[];

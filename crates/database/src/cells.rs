@@ -110,7 +110,7 @@ pub async fn form_cells(databases: &[Database]) -> Result<(), CellError> {
             i32::from(count),
             are_others_in_use
         ];
-        (database.call_procedure("clonesafe.form_cell", parameters, FAILOVER_TIMEOUT)).await?;
+        (database.call_procedure("clonesafe.form_cell_v2", parameters, FAILOVER_TIMEOUT)).await?;
         // A concurrent call can have had another list.
         let layout = database.load_layout().await?;
         let layout = layout.ok_or(CellError::MissingCell(index.into()))?;

@@ -2,6 +2,7 @@
 //!
 //! A migration changes tables and data, and is never edited after its release. A routine has one file,
 //! which is edited in place. A migration must drop a routine whose file or parameter list goes away.
+//! That fails its running calls, so a routine that the previous release calls keeps its parameters.
 
 use crate::DatabaseError;
 use crate::connection::Connection;

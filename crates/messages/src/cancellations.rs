@@ -18,6 +18,16 @@ const CANCELLATION_SEARCH_SQL: &str = "
         false
     ) FROM unnest($1::text[], $2::text[]) AS key (name, id))";
 
+/// Its result has a row for each key.
+const TARGET_SEARCH_SQL: &str = "
+    SELECT stored.* FROM unnest($1::text[], $2::text[]) WITH ORDINALITY AS key (name, id, index) LEFT JOIN LATERAL (
+        SELECT state = 'cancelled' OR (
+            SELECT true FROM clonesafe.outbox
+            WHERE function_name = name AND request_id = id AND kind = 'cancellation' LIMIT 1
+        ), repeated_request_ids FROM clonesafe.messages
+        WHERE function_name = name AND request_id = id AND conflict_id = 0 OFFSET 0
+    ) AS stored ON true ORDER BY index";
+
 /// Its result has an element for each key.
 const CALL_SEARCH_SQL: &str = "
     WITH waiting AS MATERIALIZED (
@@ -32,6 +42,13 @@ pub(crate) const SUSPENDED_CALL_CONDITION: &str =
 
 const MAX_EXPIRY_COUNT: usize = 5000;
 
+/// The row of a message that is about to be delivered.
+pub(crate) struct TargetState {
+    is_cancelled: bool,
+    /// See [`crate::repeated_calls`].
+    repeated_ids: Vec<String>,
+}
+
 impl Messages {
     /// Returns whether a cancellation that was acknowledged before this call has ended the message, which the
     /// caller has claimed in `cell_index`. That claim has already searched the cell's own outbox.
@@ -45,7 +62,7 @@ impl Messages {
         if source_indexes.is_empty() {
             return Ok(false);
         }
-        let searches = source_indexes.into_iter().map(async |source_index| {
+        let searches = source_indexes.iter().map(async |&source_index| {
             let source = self.open_store(source_index).await?;
             source.source_searches.submit_item(key.clone(), 0).await
         });
@@ -53,12 +70,23 @@ impl Messages {
             .await?
             .contains(&true);
         let store = self.open_store(cell_index).await?;
-        // A gateway can have forwarded the cancellation between the claim and those searches.
-        let is_cancelled = is_staged || store.target_searches.submit_item(key.clone(), 0).await?;
-        if is_cancelled {
+        if is_staged {
             store.cancellations.submit_item(key.clone(), 0).await?;
+            return Ok(true);
         }
-        Ok(is_cancelled)
+        // A gateway can have forwarded the cancellation between the claim and those searches.
+        let state = store.target_searches.submit_item(key.clone(), 0).await?;
+        if state.is_cancelled || state.repeated_ids.is_empty() {
+            return Ok(state.is_cancelled);
+        }
+        let cell_indexes = [source_indexes, vec![cell_index]].concat();
+        self.apply_waiting_cancellations(&cell_indexes, &key.function_name, state.repeated_ids)
+            .await?;
+        Ok(store
+            .target_searches
+            .submit_item(key.clone(), 0)
+            .await?
+            .is_cancelled)
     }
 
     /// Deletes tombstones that are older than the retention period, unless an outbox can still have their call,
@@ -121,6 +149,7 @@ impl Messages {
 
     /// Deletes cancelled calls of a suspended function from the outbox of `source`, until the first page after
     /// the request ID `after` has none. No gateway forwards these calls, so they do not meet their tombstones.
+    /// A call that can repeat one of a lost execution stays until it has been compared.
     pub(crate) async fn delete_cancelled_calls(
         &self,
         source: &Store,
@@ -129,6 +158,7 @@ impl Messages {
     ) -> Result<(), MessageError> {
         let page_sql = format!(
             "SELECT function_name, request_id FROM clonesafe.outbox WHERE {SUSPENDED_CALL_CONDITION}
+                AND (is_compared OR is_after_restore IS NOT TRUE AND NOT EXISTS (TABLE clonesafe.lost_reservations))
             ORDER BY request_id FETCH FIRST {MESSAGE_PAGE_SIZE} ROWS WITH TIES"
         );
         loop {
@@ -169,6 +199,17 @@ pub(crate) async fn search_cancellations(
     keys: Vec<RequestKey>,
 ) -> Result<Vec<bool>, DatabaseError> {
     search_keys(&database, CANCELLATION_SEARCH_SQL, &keys).await
+}
+
+pub(crate) async fn search_targets(
+    database: Database,
+    keys: Vec<RequestKey>,
+) -> Result<Vec<TargetState>, DatabaseError> {
+    let rows = database.query_rows(TARGET_SEARCH_SQL, build_key_parameters(&keys), CALL_TIMEOUT);
+    Ok(Vec::from_iter(rows.await?.iter().map(|row| TargetState {
+        is_cancelled: row.get::<_, Option<_>>(0).unwrap_or_default(),
+        repeated_ids: row.get::<_, Option<_>>(1).unwrap_or_default(),
+    })))
 }
 
 async fn search_keys(

@@ -49,6 +49,8 @@ pub enum Owner {
 pub(crate) struct Staging {
     pub source: Source,
     pub dead_letter_cause: Option<&'static str>,
+    /// The calls that its delivery stages need [`Messages::compare_call`] too.
+    pub is_after_restore: bool,
 }
 
 pub(crate) struct NewRow {
@@ -250,6 +252,7 @@ pub(crate) async fn insert_rows(
     let get_message_id = |row: &NewRow| row.key.attempt_id.cast_signed();
     let source_parameters = build_source_parameters(&rows, |row| &row.staging.source);
     let dead_letter_causes = collect_column(&rows, |row| row.staging.dead_letter_cause);
+    let restore_flags = collect_column(&rows, |row| row.staging.is_after_restore);
     let mut parameters: Parameters = parameters![
         SystemTime::now(),
         rows.iter().map(|row| row.first_epoch).min(),
@@ -268,6 +271,7 @@ pub(crate) async fn insert_rows(
         collect_column(&rows, |row| row.fingerprints[1].clone()),
         Vec::from_iter(rows.into_iter().map(|row| row.encrypted_payload)),
         dead_letter_causes,
+        restore_flags,
     ];
     parameters.extend(source_parameters);
     let output = database

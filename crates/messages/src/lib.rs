@@ -17,6 +17,7 @@ mod receipts;
 mod reconciliation;
 mod reencryption;
 mod relay;
+mod repeated_calls;
 mod settlement;
 mod source_cells;
 mod store;

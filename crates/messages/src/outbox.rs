@@ -19,7 +19,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::enqueue::Staging;
 use crate::receipts::{ForwardedRow, Source, convert_cell_index};
 use crate::relay::ErrorLog;
-use crate::store::{CALL_TIMEOUT, MAX_READ_BYTES, Store, collect_column};
+use crate::repeated_calls::Comparison;
+use crate::store::{CALL_TIMEOUT, MAX_READ_BYTES, Store, build_key_parameters, collect_column};
 use crate::{Admission, Message, MessageError, Messages};
 
 pub(crate) const MAX_FORWARDED_BYTES: usize = 32 * 1024 * 1024;
@@ -35,12 +36,16 @@ pub(crate) type OutboxKey = (i64, i64);
 struct OutboxRow {
     outbox_id: i64,
     key: RequestKey,
-    is_cancellation: bool,
+    is_call: bool,
+    /// It is a cancellation, or a call whose cancellation is in the same claim.
+    is_cancelled: bool,
     delay_s: u32,
     encrypted_payload: Vec<u8>,
     source: Source,
-    /// Its cell was restored within the retention period.
-    is_restored: bool,
+    /// A request of a restored cell has staged it, or a call from which it descends.
+    is_after_restore: bool,
+    /// It was claimed only for [`Messages::compare_call`].
+    is_suspended: bool,
 }
 
 impl Messages {
@@ -92,8 +97,16 @@ impl Messages {
         let outbox_key = (row.outbox_id, row.key.attempt_id.cast_signed());
         let target_index = self.gateway.find_cell_index(&row.key).await?;
         let target = self.open_store(target_index).await?;
+        let comparison = match row.is_call && row.is_after_restore {
+            true => (self.compare_call(source_index, &row.key, &row.source)).await?,
+            false => Comparison::default(),
+        };
+        // A repeated call becomes a dead letter, which its function's suspension permits.
+        if row.is_suspended && comparison.lost_ids.is_empty() {
+            return source.compared_rows.submit_item(outbox_key, 0).await;
+        }
         if target_index == source_index {
-            self.apply_row(source_index, target, row).await?;
+            self.apply_row(source, target, row, comparison).await?;
             return source.outbox_deletions.submit_item(outbox_key, 0).await;
         }
         let reception = target
@@ -102,7 +115,7 @@ impl Messages {
             .await?;
         if !reception.is_received {
             row.source.cell_index = Some(convert_cell_index(source_index));
-            self.apply_row(source_index, target, row).await?;
+            self.apply_row(source, target, row, comparison).await?;
         }
         let forwarded_row = ForwardedRow {
             outbox_key,
@@ -114,13 +127,14 @@ impl Messages {
 
     async fn apply_row(
         &self,
-        source_index: usize,
+        source: &Store,
         target: &Store,
         row: OutboxRow,
+        comparison: Comparison,
     ) -> Result<(), MessageError> {
-        let (source, key) = (self.open_store(source_index).await?, &row.key);
-        if row.is_cancellation {
-            target.cancellations.submit_item(key.clone(), 0).await?;
+        let (key, needs_link) = (&row.key, !comparison.lost_ids.is_empty());
+        if row.is_cancelled {
+            self.apply_cancellation(key).await?;
         } else {
             let keys = source.keys.get_ring();
             let payload = match keys.decrypt_payload(
@@ -140,22 +154,24 @@ impl Messages {
                 payload,
             };
             self.gateway.compute_digests(&mut message).await?;
-            let is_repeated = row.is_restored
-                && self
-                    .is_repeated_call(source_index, key, &row.source)
-                    .await?;
             let staging = Staging {
-                source: row.source.clone(),
-                dead_letter_cause: is_repeated.then_some("repeated_after_restore"),
+                source: Source {
+                    // The receipt must follow the link, because it stops every later attempt.
+                    cell_index: row.source.cell_index.filter(|_| !needs_link),
+                    ..row.source.clone()
+                },
+                dead_letter_cause: comparison.is_repeated.then_some("repeated_after_restore"),
+                is_after_restore: comparison.has_restored_cell,
             };
+            let admission = self.enqueue_or_dead_letter(&message, row.delay_s, &staging);
             // The transaction that has stored the message has also stored its receipt.
-            if self
-                .enqueue_or_dead_letter(&message, row.delay_s, &staging)
-                .await?
-                == Admission::Stored
-            {
+            if admission.await? == Admission::Stored && !needs_link {
                 return Ok(());
             }
+        }
+        if needs_link {
+            self.link_lost_calls(target, key, comparison.lost_ids)
+                .await?;
         }
         if row.source.cell_index.is_some() {
             target
@@ -169,9 +185,9 @@ impl Messages {
 
 async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
     let database = store.database.without_marker_sync();
-    let parameters = parameters![MAX_CLAIM_COUNT, MAX_READ_BYTES];
+    let parameters = parameters![MAX_CLAIM_COUNT, MAX_READ_BYTES, true];
     let output = database
-        .call_procedure("clonesafe.claim_outbox", parameters, CALL_TIMEOUT)
+        .call_procedure("clonesafe.claim_outbox_v2", parameters, CALL_TIMEOUT)
         .await?;
     let Some(outbox_ids) = output.get::<_, Option<Vec<i64>>>("outbox_ids") else {
         return Ok(Vec::new());
@@ -182,6 +198,17 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
     let cancelled_keys: HashSet<_> = izip!(&keys, get_texts("kinds"))
         .filter_map(|(key, kind)| (kind == "cancellation").then_some(key))
         .collect();
+    let sources = izip!(
+        output.get::<_, Vec<Option<String>>>("source_request_ids"),
+        output.get::<_, Vec<Option<i32>>>("source_indexes"),
+        output.get::<_, Vec<Option<i32>>>("source_counts"),
+        output.get::<_, Vec<Option<String>>>("source_origins"),
+    );
+    let flags = izip!(
+        get_texts("kinds"),
+        output.get::<_, Vec<bool>>("is_after_restore"),
+        output.get::<_, Vec<bool>>("is_suspended"),
+    );
     let columns = izip!(
         outbox_ids,
         &keys,
@@ -189,11 +216,13 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
         output.get::<_, Vec<String>>("callers"),
         output.get::<_, Vec<i32>>("delays_s"),
         output.get::<_, Vec<Vec<u8>>>("encrypted_payloads"),
-        output.get::<_, Vec<Option<String>>>("source_request_ids"),
-        output.get::<_, Vec<Option<i32>>>("source_indexes"),
+        sources,
+        flags,
     );
     let rows = columns.map(
-        |(outbox_id, key, message_id, caller, delay_s, encrypted_payload, request_id, index)| {
+        |(outbox_id, key, message_id, caller, delay_s, encrypted_payload, source, flags)| {
+            let ((request_id, index, count, origin), (kind, is_after_restore, is_suspended)) =
+                (source, flags);
             OutboxRow {
                 outbox_id,
                 key: RequestKey {
@@ -203,15 +232,19 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
                     caller,
                     ..RequestKey::default()
                 },
-                is_cancellation: cancelled_keys.contains(key),
+                is_call: kind == "call",
+                is_cancelled: cancelled_keys.contains(key),
                 delay_s: delay_s.cast_unsigned(),
                 encrypted_payload,
                 source: Source {
                     cell_index: None,
                     request_id,
                     index,
+                    count,
+                    origin,
                 },
-                is_restored: output.get("is_restored"),
+                is_after_restore,
+                is_suspended,
             }
         },
     );
@@ -233,9 +266,19 @@ async fn convert_to_dead_letter(database: &Database, key: OutboxKey) -> Result<(
 pub(crate) async fn write_cancellations(
     database: Database,
     keys: Vec<RequestKey>,
-) -> Result<Vec<()>, DatabaseError> {
-    cancel_keys(&database, &keys, true).await?;
-    Ok(vec![(); keys.len()])
+) -> Result<Vec<Vec<String>>, DatabaseError> {
+    let (procedure, parameters) = ("clonesafe.apply_cancellations", build_key_parameters(&keys));
+    let output = database
+        .call_procedure(procedure, parameters, CALL_TIMEOUT)
+        .await?;
+    let mut lost_ids = vec![Vec::new(); keys.len()];
+    for (index, lost_id) in izip!(
+        output.get::<_, Vec<i32>>("lost_items"),
+        output.get::<_, Vec<String>>("lost_ids")
+    ) {
+        lost_ids[index.cast_unsigned() as usize].push(lost_id);
+    }
+    Ok(lost_ids)
 }
 
 /// Returns whether any of `keys` has a row.
@@ -258,9 +301,25 @@ pub(crate) async fn delete_rows(
     keys: Vec<OutboxKey>,
 ) -> Result<Vec<()>, DatabaseError> {
     let sql = "DELETE FROM clonesafe.outbox WHERE outbox_id = ANY ($1) AND message_id = ANY ($2)";
+    change_rows(&database, sql, &keys).await
+}
+
+pub(crate) async fn mark_compared_rows(
+    database: Database,
+    keys: Vec<OutboxKey>,
+) -> Result<Vec<()>, DatabaseError> {
+    let sql = "UPDATE clonesafe.outbox SET is_compared = true WHERE outbox_id = ANY ($1) AND message_id = ANY ($2)";
+    change_rows(&database, sql, &keys).await
+}
+
+async fn change_rows(
+    database: &Database,
+    sql: &str,
+    keys: &[OutboxKey],
+) -> Result<Vec<()>, DatabaseError> {
     let parameters = parameters![
-        collect_column(&keys, |key| key.0),
-        collect_column(&keys, |key| key.1)
+        collect_column(keys, |key| key.0),
+        collect_column(keys, |key| key.1)
     ];
     database.query_rows(sql, parameters, CALL_TIMEOUT).await?;
     Ok(vec![(); keys.len()])

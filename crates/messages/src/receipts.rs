@@ -5,11 +5,9 @@
 
 use clonesafe_database::{Database, DatabaseError, Parameters, Row, parameters};
 use clonesafe_protocol::rpc::RequestKey;
-use futures::future::try_join_all;
 
 use crate::outbox::OutboxKey;
 use crate::store::{CALL_TIMEOUT, build_key_parameters, collect_column};
-use crate::{MessageError, Messages};
 
 const RECEIPT_SEARCH_SQL: &str = "
     SELECT ARRAY(SELECT coalesce((
@@ -17,16 +15,6 @@ const RECEIPT_SEARCH_SQL: &str = "
         WHERE function_name = name AND request_id = id AND message_id = own_id), false
     ) FROM unnest($1::text[], $2::text[], $3::bigint[]) AS key (name, id, own_id)),
     restored_at_us, clonesafe.get_retention_tick() FROM clonesafe.history";
-
-const ORIGIN_SEARCH_SQL: &str = "
-    SELECT index, receipt.*
-    FROM unnest($1::text[], $2::text[], $3::text[], $4::integer[]) WITH ORDINALITY
-        AS origin (name, source_name, source_id, own_index, index),
-    LATERAL (
-        SELECT function_name, request_id, message_id FROM clonesafe.message_receipts
-        WHERE source_request_id = source_id AND source_index = own_index
-            AND caller = source_name AND function_name = name OFFSET 0
-    ) AS receipt";
 
 const SOURCE_SEARCH_SQL: &str = r#"
     SELECT ARRAY(SELECT (name COLLATE "C", id COLLATE "C", own_id) IN (
@@ -42,8 +30,12 @@ pub(crate) struct Source {
     /// `None` if that is the message's own cell, which needs no receipt.
     pub cell_index: Option<i32>,
     pub request_id: Option<String>,
-    /// Among the messages of that request.
+    /// Among the calls of that request to the same function. A cancellation has none.
     pub index: Option<i32>,
+    /// The number of those calls.
+    pub count: Option<i32>,
+    /// If that request was itself a call, a digest of its source.
+    pub origin: Option<String>,
 }
 
 /// What the target of a message knows.
@@ -58,34 +50,6 @@ pub(crate) struct ForwardedRow {
     pub outbox_key: OutboxKey,
     pub target_index: i32,
     pub reception: Reception,
-}
-
-impl Messages {
-    /// Returns whether another cell has the same call from an execution that the restore of its source has lost.
-    /// That call can have another request ID, and so any cell.
-    pub(crate) async fn is_repeated_call(
-        &self,
-        source_index: usize,
-        key: &RequestKey,
-        source: &Source,
-    ) -> Result<bool, MessageError> {
-        let other_indexes = (0..self.gateway.count_cells()).filter(|index| *index != source_index);
-        let searches = other_indexes.map(async |index| {
-            let item = (key.clone(), source.clone());
-            (self
-                .open_store(index)
-                .await?
-                .origin_searches
-                .submit_item(item, 0))
-            .await
-        });
-        let keys = try_join_all(Vec::from_iter(searches)).await?.concat();
-        if keys.is_empty() {
-            return Ok(false);
-        }
-        let database = &self.open_store(source_index).await?.database;
-        Ok(search_source(database, &keys).await?.contains(&false))
-    }
 }
 
 pub(crate) fn convert_cell_index(cell_index: usize) -> i32 {
@@ -109,6 +73,8 @@ pub(crate) fn build_source_parameters<Item>(
         collect_column(items, |item| get_source(item).cell_index),
         collect_column(items, |item| get_source(item).request_id.clone()),
         collect_column(items, |item| get_source(item).index),
+        collect_column(items, |item| get_source(item).count),
+        collect_column(items, |item| get_source(item).origin.clone()),
     ]
 }
 
@@ -140,28 +106,6 @@ pub(crate) async fn search_receipts(
             tick: row.get(2),
         });
     Ok(receptions.collect())
-}
-
-/// Returns for each item the received messages with its source.
-pub(crate) async fn search_origins(
-    database: Database,
-    items: Vec<(RequestKey, Source)>,
-) -> Result<Vec<Vec<RequestKey>>, DatabaseError> {
-    let parameters = parameters![
-        collect_column(&items, |(key, _)| key.function_name.clone()),
-        collect_column(&items, |(key, _)| key.caller.clone()),
-        collect_column(&items, |(_, source)| source.request_id.clone()),
-        collect_column(&items, |(_, source)| source.index),
-    ];
-    let mut results = vec![Vec::new(); items.len()];
-    for row in database
-        .query_rows(ORIGIN_SEARCH_SQL, parameters, CALL_TIMEOUT)
-        .await?
-    {
-        let index = usize::try_from(row.get::<_, i64>("index") - 1).expect("an ordinality");
-        results[index].push(decode_message_key(&row));
-    }
-    Ok(results)
 }
 
 /// Returns for each of `keys` whether the cell that staged it still has its row.

@@ -4,15 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, parameters};
+use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::FunctionVersion;
 use prost::Message;
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+use crate::receipts::convert_cell_index;
 use crate::store::CALL_TIMEOUT;
 use crate::{MessageError, Messages};
 
-/// Shorter than the time that a deploy waits after it has published its version.
 const MAX_CACHE_AGE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -48,12 +49,39 @@ impl Sources {
             }
             self.version_ids.push(row.get("version_id"));
         }
+        let sql = "SELECT target_name, cell_index FROM clonesafe.call_sources";
+        for row in database
+            .query_rows(sql, parameters![], CALL_TIMEOUT)
+            .await?
+        {
+            let entry = self.cells_by_target.entry(row.get(0)).or_default();
+            entry.insert(row.get::<_, i32>(1).cast_unsigned() as usize);
+        }
         self.load_time = Some(load_time);
         Ok(())
     }
 }
 
 impl Messages {
+    /// Once this has returned, each delivery to `target_names` in `cell_index` searches the outboxes of `placement`.
+    pub async fn add_call_sources(
+        &self,
+        cell_index: usize,
+        target_names: Vec<String>,
+        placement: Placement,
+    ) -> Result<(), MessageError> {
+        let source_indexes =
+            (0..self.gateway.count_cells()).filter(|index| placement.includes_cell(*index));
+        let parameters = parameters![
+            target_names,
+            Vec::from_iter(source_indexes.map(convert_cell_index))
+        ];
+        let database = &self.open_store(cell_index).await?.database;
+        (database.call_procedure("clonesafe.add_call_sources", parameters, CALL_TIMEOUT)).await?;
+        sleep(MAX_CACHE_AGE).await;
+        Ok(())
+    }
+
     /// Returns the cells, apart from `cell_index`, that serve a version whose `calls` list `function_name`.
     /// It reads only the catalog of `cell_index`.
     pub(crate) async fn find_other_source_cells(

@@ -9,10 +9,11 @@ use futures::TryFutureExt;
 use tokio::sync::Semaphore;
 
 use crate::MessageError;
-use crate::cancellations::search_cancellations;
+use crate::cancellations::{TargetState, search_cancellations, search_targets};
 use crate::enqueue::{self, EpochCache, NewRow, StoredRow};
 use crate::outbox::{self, OutboxKey};
 use crate::receipts::{self, ForwardedRow, Reception, Source};
+use crate::repeated_calls::{self, Origins};
 use crate::settlement::{self, Settlement};
 use crate::source_cells::SourceCache;
 
@@ -43,22 +44,24 @@ pub(crate) struct Store {
     pub insertions: Batches<NewRow, Option<StoredRow>>,
     pub lookups: Batches<RequestKey, Option<StoredRow>>,
     pub settlements: Batches<Settlement, ()>,
-    pub cancellations: Batches<RequestKey, ()>,
+    /// Each returns the request IDs of the lost calls that its message repeats.
+    pub cancellations: Batches<RequestKey, Vec<String>>,
     /// For deliveries in other cells. They have a barrier, because a deposed primary lacks acknowledged rows.
     pub source_searches: Batches<RequestKey, bool>,
     /// For deliveries in this cell, whose commit fences a cancellation that the search has missed.
-    pub target_searches: Batches<RequestKey, bool>,
+    pub target_searches: Batches<RequestKey, TargetState>,
     pub outbox_deletions: Batches<OutboxKey, ()>,
+    pub compared_rows: Batches<OutboxKey, ()>,
     pub forwarded_rows: Batches<ForwardedRow, ()>,
     pub receipts: Batches<(RequestKey, Source), ()>,
     pub receipt_searches: Batches<RequestKey, Reception>,
-    pub origin_searches: Batches<(RequestKey, Source), Vec<RequestKey>>,
+    pub origin_searches: Batches<(RequestKey, Source), Origins>,
 }
 
 impl Store {
     pub async fn connect(shared_database: &Database, keys: &Keys) -> Result<Self, MessageError> {
         let database = shared_database.connect_other_pool(CONNECTION_COUNT).await?;
-        let procedure = database.resolve_procedure("enqueue_messages", &enqueue::MUTATIONS);
+        let procedure = database.resolve_procedure("enqueue_messages_v2", &enqueue::MUTATIONS);
         let procedure = procedure.await?;
         Ok(Self {
             keys: keys.clone(),
@@ -75,8 +78,9 @@ impl Store {
                 &database.with_barrier().without_marker_sync(),
                 search_cancellations,
             ),
-            target_searches: Batches::new(&database, search_cancellations),
+            target_searches: Batches::new(&database, search_targets),
             outbox_deletions: Batches::new(&database, outbox::delete_rows),
+            compared_rows: Batches::new(&database, outbox::mark_compared_rows),
             forwarded_rows: Batches::new(&database, receipts::retain_rows),
             receipts: Batches::new(&database, receipts::write_receipts),
             receipt_searches: Batches::new(
@@ -85,7 +89,7 @@ impl Store {
             ),
             origin_searches: Batches::new(
                 &database.with_barrier().without_marker_sync(),
-                receipts::search_origins,
+                repeated_calls::search_origins,
             ),
             database,
         })

@@ -262,3 +262,32 @@ async fn function_with_conflicting_placements_only_replays_and_the_audit_finds_i
     );
     assert!(output.stdout.contains(&description), "{}", output.stdout);
 }
+
+#[tokio::test]
+async fn revocation_of_a_credential_outlasts_a_restored_catalog_that_lacks_it() {
+    let mut cluster = create_builder(2).start_cluster().await;
+    back_up_cell(&cluster, 0).await;
+    run_script(&cluster, "mv backup first-backup").await;
+    run_commands(
+        &cluster,
+        &["credentials create leaked --scope invoke --function pay"],
+    )
+    .await;
+    back_up_cell(&cluster, 0).await;
+    run_script(&cluster, "mv backup second-backup").await;
+    run_commands(&cluster, &["credentials revoke leaked"]).await;
+
+    run_script(&cluster, "mv first-backup backup").await;
+    restore_cell(&mut cluster, "data").await;
+    let query = "SELECT WHERE NOT EXISTS (SELECT FROM clonesafe.credentials)";
+    wait_for_row(&cluster, 1, query).await;
+    run_script(&cluster, "mv second-backup backup").await;
+    restore_cell(&mut cluster, "data").await;
+    wait_for_row(&cluster, 0, "SELECT FROM clonesafe.current_cell").await;
+    let query = "SELECT is_revoked FROM clonesafe.credentials";
+    let row = cluster.connect_cell(0).await.query_one(query, &[]).await;
+    assert!(
+        row.unwrap().get::<_, bool>(0),
+        "the credential is valid again"
+    );
+}

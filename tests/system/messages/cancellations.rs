@@ -143,3 +143,37 @@ async fn new_call_target_needs_every_cell() {
         .assert_failure("cell 1");
     deploy_function(&cluster, &name, "calls = ['refund']\n[sql]").await;
 }
+
+#[tokio::test]
+async fn cell_that_lacks_the_callers_version_searches_its_outbox() {
+    let cluster = start_cluster(create_builder(2), "").await;
+    let mut names = (0..).map(|index| format!("cards{index}"));
+    let name = (names.find(|name| compute_bucket(name, b"").is_multiple_of(2))).unwrap();
+    // As in an outage that begins when the version is published.
+    let target = cluster.connect_cell(1).await;
+    let script = "CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''refused''; END';
+        CREATE TRIGGER refuse_version BEFORE INSERT ON clonesafe.function_versions FOR EACH ROW
+        WHEN (NEW.function_name <> 'void') EXECUTE FUNCTION refuse_row()";
+    target.batch_execute(script).await.unwrap();
+    let settings = "clone_check.enabled = false\ncalls = ['void']\n[sql]";
+    let directory = cluster.write_python_function(&name, SOURCE, settings);
+    cluster.try_deploy(directory, &[]).await;
+    let arguments = ["promote", &name, "1"];
+    cluster.run_client(&arguments).await.assert_success();
+
+    let [_, voided_id] = create_request_ids("void", "voided");
+    store_event(&cluster, &voided_id, 600, json!({})).await;
+    hold_outbox(&cluster).await;
+    let payload = json!({"cancellations": [["void", voided_id]]});
+    (cluster.get_client())
+        .invoke_until_acknowledged(&name, "capture", payload)
+        .await;
+    target.batch_execute(DUE_SQL).await.unwrap();
+    wait_until("no message is pending", async || {
+        list_messages(&cluster, "void --state pending")
+            .await
+            .is_empty()
+    })
+    .await;
+    assert_eq!(count_entries(&cluster, "void").await, [0, 0]);
+}

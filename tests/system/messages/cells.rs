@@ -380,24 +380,205 @@ async fn chain_that_executes_again_after_its_cells_restore_repeats_no_call() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lost execution's call is still pending")]
-async fn known_issue_cancellation_misses_the_call_of_an_execution_that_a_restore_has_lost() {
+async fn chain_that_continues_in_another_cell_after_a_restore_repeats_no_call() {
     let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
     back_up_cell(&cluster, 1).await;
-    let [order_ids, capture_ids, first_ids, second_ids] = ["order", "capture", "first", "second"]
-        .map(|prefix| create_request_ids::<2>("void", prefix));
-    let build_payload = |request_id: &str| json!({"calls": [build_call("void", request_id, 600)]});
-    commit_request(&cluster, &order_ids[1], &build_payload(&first_ids[0])).await;
-    wait_for_row_count(&cluster, 0, "messages", 1).await;
+    let [_, order_id] = create_request_ids("void", "order");
+    // Each step stages the next one, with another request ID in each execution.
+    let build_payload = |execution: &str, cell_indexes: [usize; 3]| {
+        let steps = std::iter::zip(["settlement", "transfer", "payout"], cell_indexes);
+        steps.rev().fold(json!({}), |payload, (step, cell_index)| {
+            let request_ids = create_request_ids::<2>("void", &format!("{execution}-{step}"));
+            let mut call = build_call("void", &request_ids[cell_index], 0);
+            call["payload"] = payload;
+            json!({"calls": [call]})
+        })
+    };
+    commit_request(&cluster, &order_id, &build_payload("first", [1, 1, 0])).await;
+    wait_for_row_count(&cluster, 0, "ledger_entries", 1).await;
     restore_cell(&mut cluster, "data/cell-1").await;
-    commit_request(&cluster, &order_ids[1], &build_payload(&second_ids[0])).await;
-    wait_for_row_count(&cluster, 1, "outbox", 0).await;
-    let payload = json!({"cancellations": [["void", second_ids[0]]]});
-    commit_request(&cluster, &capture_ids[0], &payload).await;
-    wait_until_outbox_is_empty(&cluster).await;
-    let statuses = list_messages(&cluster, "void --state pending").await;
-    assert!(
-        statuses.is_empty(),
-        "the lost execution's call is still pending"
+    commit_request(&cluster, &order_id, &build_payload("second", [0, 0, 0])).await;
+    let [payout_id, _] = create_request_ids("void", "second-payout");
+    wait_for_row_count(
+        &cluster,
+        0,
+        "ledger_entries WHERE request_id LIKE 'second-transfer%'",
+        1,
+    )
+    .await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(count_entries(&cluster, "void").await, [3, 1]);
+    assert_eq!(
+        wait_for_dead_letters(&cluster, "void", 1).await,
+        json!([[payout_id, "repeated_after_restore", null]])
     );
+}
+
+/// Returns the request ID of a call in cell 0 for each of `labels`.
+fn create_call_ids<const COUNT: usize>(execution: &str, labels: [&str; COUNT]) -> [String; COUNT] {
+    labels.map(|label| create_request_ids::<2>("void", &format!("{execution}-{label}"))[0].clone())
+}
+
+async fn commit_delayed_calls(cluster: &Cluster, call_ids: &[String]) {
+    let [_, order_id] = create_request_ids("void", "order");
+    let calls = Vec::from_iter(call_ids.iter().map(|id| build_call("void", id, 600)));
+    commit_request(cluster, &order_id, &json!({"calls": calls})).await;
+}
+
+/// Starts a cluster in which the restore of cell 1 has lost the request that staged `call_ids`.
+async fn start_cluster_with_lost_calls(call_ids: &[String]) -> Cluster {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    commit_delayed_calls(&cluster, call_ids).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    cluster
+}
+
+async fn commit_cancellation(cluster: &Cluster, cell_index: usize, call_id: &str) {
+    let capture_ids = create_request_ids::<2>("void", &format!("capture-{call_id}"));
+    let payload = json!({"cancellations": [["void", call_id]]});
+    commit_request(cluster, &capture_ids[cell_index], &payload).await;
+}
+
+async fn list_pending_ids(cluster: &Cluster) -> Vec<String> {
+    let statuses = list_messages(cluster, "void --state pending").await;
+    Vec::from_iter(statuses.into_iter().map(|status| status.request_id))
+}
+
+#[tokio::test]
+async fn cancellation_reaches_the_call_of_an_execution_that_a_restore_has_lost() {
+    let labels = ["early", "late", "removed", "redriven"];
+    let lost_ids = create_call_ids("first", labels);
+    let mut repeated_ids = create_call_ids("second", labels);
+    [_, repeated_ids[1]] = create_request_ids("void", "second-late");
+    let cluster = start_cluster_with_lost_calls(&lost_ids).await;
+    commit_cancellation(&cluster, 0, &repeated_ids[0]).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    commit_delayed_calls(&cluster, &repeated_ids).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+
+    // The operator's removal or redrive of a dead letter leaves the lost call in force.
+    assert_eq!(cancel_message(&cluster, &repeated_ids[2]).await, 200);
+    let arguments = ["messages", "redrive", "void", &repeated_ids[3]];
+    cluster.run_client(&arguments).await.assert_success();
+    for index in [1, 3] {
+        commit_cancellation(&cluster, 0, &repeated_ids[index]).await;
+    }
+    wait_until_outbox_is_empty(&cluster).await;
+    assert_eq!(
+        list_pending_ids(&cluster).await,
+        [&*lost_ids[3], &lost_ids[2]]
+    );
+
+    commit_cancellation(&cluster, 0, &repeated_ids[2]).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    assert_eq!(list_pending_ids(&cluster).await, [&*lost_ids[3]]);
+}
+
+#[tokio::test]
+async fn cancellation_in_the_outbox_stops_the_lost_call_of_a_suspended_function() {
+    let mut lost_ids = create_call_ids("first", ["voided", "new"]);
+    [_, lost_ids[1]] = create_request_ids("void", "first-new");
+    let call_ids = create_call_ids("second", ["voided", "new"]);
+    let cluster = start_cluster_with_lost_calls(&lost_ids).await;
+    let source = cluster.connect_cell(1).await;
+    let script = "INSERT INTO clonesafe.suspended_queues VALUES ('void')";
+    source.batch_execute(script).await.unwrap();
+    commit_delayed_calls(&cluster, &call_ids).await;
+    wait_for_row_count(&cluster, 1, "outbox WHERE is_compared IS NULL", 0).await;
+    assert_eq!(count_rows(&cluster, 1, "outbox").await, 1);
+
+    source.batch_execute(HOLD_OUTBOX_SQL).await.unwrap();
+    commit_cancellation(&cluster, 1, &call_ids[0]).await;
+    let script = "UPDATE clonesafe.messages SET due_at = now() WHERE state = 'pending'";
+    execute_script(&cluster, script).await;
+    wait_until_delivered(&cluster).await;
+    assert_eq!(count_entries(&cluster, "void").await, [0, 2]);
+    assert_eq!(count_executions(&cluster, &lost_ids[0]).await, 0);
+}
+
+#[tokio::test]
+async fn call_at_the_index_of_another_lost_call_is_no_repeat() {
+    let call_ids = create_call_ids("stable", ["added", "kept"]);
+    let cluster = start_cluster_with_lost_calls(&call_ids[1..]).await;
+    commit_delayed_calls(&cluster, &call_ids).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    assert_eq!(list_pending_ids(&cluster).await, call_ids);
+}
+
+#[tokio::test]
+async fn retry_with_other_calls_after_a_restore_repeats_no_call() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void', 'notify']").await;
+    back_up_cell(&cluster, 1).await;
+    let order_ids =
+        ["notified", "charged"].map(|label| create_request_ids::<2>("void", label)[1].clone());
+    let lost_ids = create_call_ids("first", ["notified", "charged"]);
+    for (order_id, call_id) in std::iter::zip(&order_ids, &lost_ids) {
+        commit_request(
+            &cluster,
+            order_id,
+            &json!({"calls": [build_call("void", call_id, 600)]}),
+        )
+        .await;
+    }
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    // One retry first calls another function, and one the same function.
+    let call_ids = create_call_ids("second", ["charged", "fee", "notified"]);
+    let calls = [
+        [("notify", "notification"), ("void", &call_ids[2])],
+        [("void", &call_ids[1]), ("void", &call_ids[0])],
+    ];
+    for (order_id, calls) in std::iter::zip(&order_ids, calls) {
+        let calls = calls.map(|(name, id)| build_call(name, id, 600));
+        commit_request(&cluster, order_id, &json!({"calls": calls})).await;
+    }
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    assert_eq!(
+        list_pending_ids(&cluster).await,
+        [&*lost_ids[1], &lost_ids[0]]
+    );
+    assert_eq!(
+        wait_for_dead_letters(&cluster, "void", 3).await,
+        json!(call_ids.map(|id| json!([id, "repeated_after_restore", null])))
+    );
+}
+
+#[tokio::test]
+async fn cell_that_waits_for_the_catalog_answers_no_404_for_a_feed() {
+    let builder = create_builder(2).inject_faults(&["skip_catalog_poll"]);
+    let cluster = start_cluster(builder, "").await;
+    assert_eq!(feed::send_read(&cluster, "").await.status, 404);
+    let arguments = ["feed", "enable", "void"];
+    cluster.run_client(&arguments).await.assert_success();
+    // As after a restore to before that command.
+    let script =
+        "DELETE FROM clonesafe.feeds; UPDATE clonesafe.cell SET imported_restore_us = NULL";
+    let cell = cluster.connect_cell(1).await;
+    cell.batch_execute(script).await.unwrap();
+    let response = feed::send_read(&cluster, "").await;
+    assert!([200, 503].contains(&response.status), "{response:?}");
+}
+
+#[tokio::test]
+async fn call_that_another_request_stages_after_a_restore_repeats_none_of_its_own_calls() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [_, settlement_id] = create_request_ids("void", "settlement");
+    let commit_order = async |cluster: &Cluster, execution: &str| {
+        let [_, order_id] = create_request_ids("void", &format!("{execution}-order"));
+        let [payout_id] = create_call_ids(execution, ["payout"]);
+        let mut settlement = build_call("void", &settlement_id, 0);
+        settlement["payload"] = json!({"calls": [build_call("void", &payout_id, 600)]});
+        commit_request(cluster, &order_id, &json!({"calls": [settlement]})).await;
+        wait_for_row_count(cluster, 1, "ledger_entries", 2).await;
+        wait_for_row_count(cluster, 1, "outbox", 0).await;
+        payout_id
+    };
+    let lost_id = commit_order(&cluster, "first").await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    commit_order(&cluster, "second").await;
+    assert_eq!(list_pending_ids(&cluster).await, [lost_id]);
 }

@@ -20,6 +20,7 @@ use clonesafe_protocol::api::{DeployEvent, DeployRequest};
 use clonesafe_protocol::cells::Placement;
 use clonesafe_protocol::rpc::{BuildImageRequest, FunctionVersion};
 use clonesafe_protocol::versions::TrafficRequest;
+use futures::future::try_join_all;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tonic::Status;
@@ -27,7 +28,7 @@ use tonic::Status;
 pub use self::reload::reload_current_versions;
 use self::traffic::TrafficShift;
 pub use self::validation::validate_request;
-use crate::cells::{choose_placement, copy_catalog, place_function};
+use crate::cells::{call_cell, choose_placement, place_function};
 use crate::image_store::ImageStore;
 use crate::versions::FunctionState;
 
@@ -89,7 +90,7 @@ impl DeployError {
 pub struct Reporter<'a> {
     pub events: &'a mpsc::Sender<DeployEvent>,
     pub caller: &'a Caller,
-    pub invoke_path: &'a InvokePath,
+    pub invoke_path: &'a Arc<InvokePath>,
 }
 
 impl Reporter<'_> {
@@ -200,14 +201,10 @@ async fn deploy_version(
         number: 0,
     };
     reporter.confirm_permission().await?;
-    place_function(invoke_path, &version.function_name, has_sql).await?;
-    // A cell searches a caller's outbox for cancellations only if it has that caller's version. The first
-    // copy fails if a cell is down, before a qualifier can select the version.
-    let needs_all_cells = placement != Placement::AllCells
-        && invoke_path.cells.len() > 1
-        && has_new_call_target(database, &version).await?;
-    if needs_all_cells {
-        copy_catalog(invoke_path, Placement::AllCells).await?;
+    let placement = place_function(invoke_path, &version.function_name, has_sql).await?;
+    // A qualifier can select the version as soon as it is published, and a cell can lack it for longer.
+    if invoke_path.cells.len() > 1 {
+        announce_call_targets(database, invoke_path, &version, placement).await?;
     }
     let number = database
         .publish_version_with_ticket(ticket, &version)
@@ -221,9 +218,6 @@ async fn deploy_version(
     );
     let message = format!("Published version {}", version.number);
     reporter.report_progress(message).await;
-    if needs_all_cells {
-        copy_catalog(invoke_path, Placement::AllCells).await?;
-    }
     let shift = TrafficShift {
         database,
         reporter,
@@ -232,11 +226,14 @@ async fn deploy_version(
     shift.move_traffic(&version, percent, false).await
 }
 
-/// Returns whether the `calls` of `version` list a function that those of the current version do not.
-async fn has_new_call_target(
+/// Makes every cell search the outboxes of `placement` for cancellations of the functions that the `calls` of
+/// `version` list. It needs no cell if the current version lists them all.
+async fn announce_call_targets(
     database: &Database,
+    invoke_path: &Arc<InvokePath>,
     version: &FunctionVersion,
-) -> Result<bool, DeployError> {
+    placement: Placement,
+) -> Result<(), DeployError> {
     let current_config = match FunctionState::load_function(database, &version.function_name).await
     {
         Ok(FunctionState { traffic, versions }) => (versions.into_iter())
@@ -246,11 +243,20 @@ async fn has_new_call_target(
         Err(error) => return Err(error.into()),
     };
     let known_names = current_config.unwrap_or_default().call_targets;
-    let mut names = version
+    let names = version
         .config
         .iter()
         .flat_map(|config| &config.call_targets);
-    Ok(names.any(|name| !known_names.contains(name)))
+    let new_names = Vec::from_iter(names.filter(|name| !known_names.contains(name)).cloned());
+    if !new_names.is_empty() {
+        let messages = invoke_path.get_messages();
+        let additions = invoke_path.cells.iter().map(|cell| {
+            let addition = messages.add_call_sources(cell.index, new_names.clone(), placement);
+            call_cell(cell, async { Ok(addition.await?) })
+        });
+        try_join_all(Vec::from_iter(additions)).await?;
+    }
+    Ok(())
 }
 
 /// Returns the words that follow "hosts" in a message about `cell`.

@@ -150,17 +150,21 @@ BEGIN
     IF cardinality(outbox_items) > 0 THEN
         INSERT INTO clonesafe.outbox (
             staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
-            source_request_id, source_index)
+            source_request_id, source_origin, source_index, source_count, is_after_restore)
         SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
-            coalesce(CASE WHEN attempt_ids[outbox_item] >= clonesafe.get_min_message_id() THEN (
-                SELECT origin FROM clonesafe.messages AS delivered
-                WHERE delivered.function_name = function_names[outbox_item]
-                    AND delivered.request_id = request_ids[outbox_item] AND conflict_id = 0
-            ) END, request_ids[outbox_item]),
-            ordinal - array_position(outbox_items, outbox_item)
-        FROM unnest(outbox_items, outbox_rows) WITH ORDINALITY AS element (outbox_item, columns, ordinal),
+            request_ids[outbox_item], parent.origin,
+            CASE kind WHEN 'call' THEN row_number() OVER (siblings ORDER BY ordinal) - 1 END,
+            CASE kind WHEN 'call' THEN count(*) OVER siblings END, parent.is_after_restore
+        FROM unnest(outbox_items, outbox_rows) WITH ORDINALITY AS element (outbox_item, columns, ordinal)
+            LEFT JOIN LATERAL (
+                SELECT origin, is_after_restore FROM clonesafe.messages AS delivered
+                WHERE attempt_ids[outbox_item] >= clonesafe.get_min_message_id()
+                    AND delivered.function_name = function_names[outbox_item]
+                    AND delivered.request_id = request_ids[outbox_item] AND conflict_id = 0 OFFSET 0
+            ) AS parent ON true,
             jsonb_populate_record(NULL::clonesafe.outbox, columns::jsonb) AS staged
-        WHERE outcomes[outbox_item] = 'committed';
+        WHERE outcomes[outbox_item] = 'committed'
+        WINDOW siblings AS (PARTITION BY outbox_item, kind, function_name) ORDER BY ordinal;
     END IF;
     IF cancelled_items IS NOT NULL THEN
         CALL clonesafe.delete_delivered_messages(outcomes, function_names, request_ids, attempt_ids);

@@ -10,7 +10,8 @@ BEGIN
         'feeds', ARRAY(SELECT function_name FROM clonesafe.feeds),
         'revoked_version_ids', ARRAY(
             SELECT version_id FROM clonesafe.revoked_versions EXCEPT TABLE clonesafe.lost_versions),
-        'revoked_access_key_ids', ARRAY(SELECT access_key_id FROM clonesafe.credentials WHERE is_revoked),
+        'revoked_access_key_ids', ARRAY(
+            SELECT access_key_id FROM clonesafe.credentials WHERE is_revoked UNION TABLE clonesafe.revoked_access_keys),
         'paused_functions', ARRAY(SELECT stored FROM clonesafe.functions AS stored WHERE is_paused),
         'retention_period_s', (SELECT period_s FROM clonesafe.retention)
     ) FROM clonesafe.cell);

@@ -53,6 +53,8 @@ BEGIN
         UPDATE clonesafe.credential_revision SET revision = catalog->>'credential_revision'
         WHERE revision <> catalog->>'credential_revision';
         IF FOUND THEN
+            INSERT INTO clonesafe.revoked_access_keys
+            SELECT access_key_id FROM clonesafe.credentials WHERE is_revoked ON CONFLICT DO NOTHING;
             DELETE FROM clonesafe.credentials;
             INSERT INTO clonesafe.credentials
             SELECT * FROM jsonb_populate_recordset(NULL::clonesafe.credentials, catalog['credentials']);

@@ -19,7 +19,7 @@ BEGIN
     END IF;
     WITH redriven AS (
         UPDATE clonesafe.messages SET state = 'pending', due_at = now, first_due_at = now,
-            failure_count = 0, refusal_count = 0, dead_letter_cause = NULL, revision = revision + 1
+            failure_count = 0, refusal_count = 0, dead_letter_cause = NULL, lost_request_ids = NULL, revision = revision + 1
         WHERE dead_letter_cause <> 'request_id_conflict' AND encrypted_payload IS NOT NULL AND ctid = ANY (ARRAY(
             SELECT ctid FROM clonesafe.messages
             WHERE function_name = name AND state = 'dead' AND request_id BETWEEN first_id AND last_id

@@ -27,6 +27,10 @@ const READ_SQL: &str = "
     SELECT batch.* FROM clonesafe.feeds LEFT JOIN clonesafe.read_feed_batches($1, $2, $3, $4) AS batch ON true
     WHERE feeds.function_name = $1";
 
+/// It has a row if the feed is known not to be enabled.
+const ABSENCE_SQL: &str = "
+    SELECT WHERE NOT clonesafe.is_cell_outdated() AND NOT EXISTS (SELECT FROM clonesafe.feeds WHERE function_name = $1)";
+
 const POLL_SQL: &str = "
     SELECT EXISTS (SELECT FROM clonesafe.feed_batches WHERE function_name = $1 AND last_position > $2)
         OR EXISTS (SELECT FROM clonesafe.feed_batches WHERE function_name = $1 AND last_position IS NULL)";
@@ -170,6 +174,18 @@ impl Messages {
             .query_rows(READ_SQL, parameters, CALL_TIMEOUT)
             .await?;
         if rows.is_empty() {
+            let rows = (store.database.with_barrier())
+                .query_rows(
+                    ABSENCE_SQL,
+                    parameters![function_name.to_owned()],
+                    CALL_TIMEOUT,
+                )
+                .await?;
+            if rows.is_empty() {
+                return Err(MessageError::Unavailable(format!(
+                    "cell {cell_index} waits for the catalog, which can have the feed of {function_name}"
+                )));
+            }
             return Err(MessageError::NotFound(format!(
                 "function {function_name} has no feed; run `clonesafe feed enable {function_name}`"
             )));
