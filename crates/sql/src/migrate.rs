@@ -107,6 +107,11 @@ pub enum MigrationError {
          finished stay applied"
     )]
     NotPermitted,
+    #[error(
+        "the function's cell was restored, and its schema still has only {0} of {1} migrations; use a \
+         directory that has all of them. If files were merged, add empty ones to reach that number"
+    )]
+    IncompleteHistory(usize, usize),
     #[error(transparent)]
     Sql(#[from] SqlError),
 }
@@ -126,6 +131,7 @@ pub async fn apply_migrations<Verdict: Future<Output = bool>>(
     let open_backend = || Backend::open(database, ring, function_name, MIGRATION_OPTIONS);
     let mut backend = open_backend().await?;
     let primary = backend.primary.clone();
+    let required_count = backend.login.required_migration_count;
     let mut report = MigrationReport {
         schema_name: backend.login.role_name.clone(),
         applied_names: Vec::new(),
@@ -176,7 +182,13 @@ pub async fn apply_migrations<Verdict: Future<Output = bool>>(
     if primary.has_changed() {
         return Err(SqlError::PrimaryChanged.into());
     }
-    Ok(report)
+    match required_count.and_then(|count| usize::try_from(count).ok()) {
+        Some(count) if report.migration_count < count => Err(MigrationError::IncompleteHistory(
+            report.migration_count,
+            count,
+        )),
+        _ => Ok(report),
+    }
 }
 
 async fn create_role(

@@ -165,6 +165,8 @@ async fn restored_cell_runs_no_sql_on_a_schema_that_lacks_a_migration() {
     cluster.run_client(&migrate).await.assert_success();
     restore_cell(&mut cluster, "data/cell-1").await;
 
+    let output = cluster.try_deploy("examples/tokenize-sql", &options).await;
+    output.assert_failure("only 1 of 2 migrations");
     let client = cluster.get_client();
     wait_until("the missing migration is reported", async || {
         let response = client.invoke_function("refunds", "order", build_payment());
