@@ -47,6 +47,7 @@ macro_rules! replace_function {
     };
 }
 
+mod base_backup;
 mod control_file;
 pub mod descriptor_calls;
 mod descriptors;
@@ -54,6 +55,7 @@ pub mod path_calls;
 pub mod rewind_source;
 pub mod stream_calls;
 mod temporary_files;
+pub mod trial_links;
 mod wal;
 
 /// If this variable is set, the library prints its value once it is active.
@@ -95,6 +97,10 @@ unsafe extern "C" fn activate_guard() {
     // SAFETY: libc sets this string before it runs constructors.
     let program = unsafe { CStr::from_ptr(program_invocation_short_name) };
     let is_server = program == SERVER_PROGRAM;
+    if is_server && env::var_os(trial_links::TRIAL_ROOT_VARIABLE).is_some() {
+        // SAFETY: No other thread exists before `main`. `restore_command` may close the library's descriptor.
+        unsafe { env::remove_var("LD_PRELOAD") };
+    }
     let Some(store) =
         Store::read_environment(is_server).filter(|_| GUARDED_PROGRAMS.contains(&program))
     else {
@@ -165,6 +171,12 @@ fn run_guarded<T>(failure_value: T, operation: impl FnOnce(&Guard) -> Result<T>)
     // SAFETY: The pointer is to this thread's `errno`.
     unsafe { *__errno_location() = error.raw_os_error().unwrap_or(EIO) };
     value
+}
+
+/// Returns the address of the symbol `name`, if the program exports it.
+fn find_symbol(name: &CStr) -> Option<*mut c_void> {
+    // SAFETY: `name` is a C string.
+    Some(unsafe { dlsym(RTLD_DEFAULT, name.as_ptr()) }).filter(|address| !address.is_null())
 }
 
 fn log_damage(description: &str) {
