@@ -3,11 +3,13 @@
 mod go;
 mod java;
 mod libraries;
+mod minified_libraries;
 mod node;
 mod node_generators;
 mod node_late_work;
 mod node_results;
 mod outcomes;
+mod python_serializers;
 mod refusals;
 mod stored_contexts;
 

@@ -17,6 +17,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use clonesafe_page_guard::Store;
+use clonesafe_page_guard::preload::trial_links::TABLESPACE_DIRECTORY;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
@@ -35,9 +36,12 @@ use crate::files::{
     LockedDirectory, create_private_directory, remove_path, sync_parent, write_private_file,
 };
 use crate::initdb::DATA_DIRECTORY;
-use crate::installation::{find_postgres_directory, run_program};
-use crate::integrity::{LOSS_ACCEPTANCE_FILE, find_lost_page, has_valid_maps};
-use crate::member::control_data::{ControlData, parse_control_data};
+use crate::installation::{find_postgres_directory, has_lz4_support};
+use crate::integrity::{
+    GuardLibrary, LOSS_ACCEPTANCE_FILE, find_lost_page, has_single_server_maps, has_valid_maps,
+};
+use crate::member::control_data::{ControlData, inspect_control_file};
+use crate::member::reverted_control::repair_control_state;
 use crate::member::start_restored_history;
 use crate::orphans::kill_server_processes;
 use crate::readiness::wait_for_connection;
@@ -71,10 +75,27 @@ impl RestoreServer {
     ///
     /// The server exits when the calling thread does.
     pub async fn recover_data(directory: &Path) -> Result<Self> {
+        Self::start_recovery(directory, None).await
+    }
+
+    /// Like [`Self::recover_data`], but a tablespace that the WAL creates outside `root` is put into `directory`.
+    pub async fn recover_trial(directory: &Path, root: &Path) -> Result<Self> {
+        Self::start_recovery(directory, Some(root)).await
+    }
+
+    async fn start_recovery(directory: &Path, trial_root: Option<&Path>) -> Result<Self> {
         let data = RestoredData::open_directory(directory)?;
+        let prepare_library = |_| GuardLibrary::prepare(&data.program_directory, &data.account);
+        let library = trial_root.map(prepare_library).transpose()?;
         let timeline = data.prepare_recovery()?;
         clear_file_hashes(&data.get_path(DATA_DIRECTORY), &data.account)?;
-        let mut command = tokio::process::Command::from(data.create_server_command()?);
+        let mut command = data.create_server_command()?;
+        if let Some((library, root)) = library.zip(trial_root) {
+            create_private_directory(&data.get_path(TABLESPACE_DIRECTORY), &data.account)?;
+            sync_parent(&data.get_path(TABLESPACE_DIRECTORY))?;
+            library.confine_tablespaces(&mut command, root)?;
+        }
+        let mut command = tokio::process::Command::from(command);
         command.args(timeline.map(|timeline| format!("--recovery_target_timeline={timeline}")));
         let run_path = data.get_path(RUN_DIRECTORY);
         let mut server = Self {
@@ -161,6 +182,7 @@ impl RestoredData {
             self.check_absent_signal()?;
             self.write_file(PENDING_FILE, "")?;
             if !standby_path.exists() {
+                repair_control_state(&self.get_path(DATA_DIRECTORY), &self.read_control_data()?)?;
                 return Ok(None);
             }
             // Unlike crash recovery, archive recovery follows a standby's WAL to a later timeline.
@@ -181,7 +203,8 @@ impl RestoredData {
         let store = Store::new(self.get_path(DATA_DIRECTORY), control_data.has_checksums);
         let directory = &self.directory.path;
         // A base backup has a manifest. Without hashes, pending data has passed this check, and bound data is no copy.
-        if !has_valid_maps(&store)?
+        // A single server's maps do not show that it was stopped during the copy.
+        if (!has_valid_maps(&store)? || has_single_server_maps(&store))
             && !is_base_backup(directory)
             && (has_file_hashes(&store.data_directory)
                 || !(directory.join(PENDING_FILE).exists()
@@ -199,8 +222,11 @@ impl RestoredData {
     }
 
     fn read_control_data(&self) -> Result<ControlData> {
-        let mut command = self.create_command("pg_controldata");
-        parse_control_data(&run_program("pg_controldata", &mut command)?)
+        inspect_control_file(
+            &self.account,
+            &self.program_directory,
+            &self.get_path(DATA_DIRECTORY),
+        )
     }
 
     /// Refuses data without `recovery.signal` that was meant to replay an archive.
@@ -224,10 +250,11 @@ impl RestoredData {
         remove_path(&self.get_path(RUN_DIRECTORY))?;
         create_private_directory(&self.get_path(RUN_DIRECTORY), &self.account)?;
         let mut command = self.create_command("postgres");
+        let has_lz4 = has_lz4_support(&self.program_directory);
         for (option, content) in [
             (
                 "config_file",
-                &*format_settings(&build_settings(ServerSize::Small)),
+                &*format_settings(&build_settings(ServerSize::Small, has_lz4)),
             ),
             ("hba_file", "local all all trust\n"),
             ("ident_file", ""),
