@@ -9,9 +9,8 @@ DECLARE
             AND (has_schema_privilege(oid, 'USAGE') OR NOT starts_with(nspname, 'fn_')));
     -- One matches a parse tree that calls a session lock's function, or one that executes its argument.
     tree_patterns text[] := ARRAY(
-        SELECT format('%%:funcid %s %%', oid) FROM pg_proc WHERE proname IN (
-            'pg_advisory_lock', 'pg_advisory_lock_shared', 'pg_try_advisory_lock', 'pg_try_advisory_lock_shared',
-            'query_to_xml', 'query_to_xml_and_xmlschema', 'ts_stat', 'ts_rewrite'));
+        SELECT format('%%:funcid %s %%', oid) FROM pg_proc
+        WHERE proname ~ '^pg_(try_)?advisory_lock' OR proname IN ('query_to_xml', 'query_to_xml_and_xmlschema', 'ts_stat', 'ts_rewrite'));
 BEGIN
     PERFORM FROM (
         SELECT pronamespace FROM pg_proc WHERE oid >= 16384
