@@ -88,3 +88,8 @@ process of the member. Its assertions are unchanged, and it passed 20 concurrent
 The negative control `expire_by_wall_clock` passed once in the whole suite, although its fault should have expired a request ID. A key expires in a pass after the one that closes its epoch.
 The test waited for two ticks, which include one pass at most, and none if the second ledger node adds them while the first one's pass waits for the disk. That cause is inferred from the code.
 The test now waits three times for two ticks and for the lock that a pass holds. Its assertions are unchanged, and they see more passes.
+
+## An election's limit includes the servers' start
+
+`members_restart_with_fewer_worker_processes` failed once in the whole suite, while several builds and clusters saturated the same disk. Its members' logs show that PostgreSQL needed 8.4 s to sync
+each data directory at the start, which the 12 s of `assert_election` include. The election had begun 1 s after that. The test is unchanged, so it and the others with that limit can fail on such a disk.

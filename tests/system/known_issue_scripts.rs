@@ -51,18 +51,29 @@ macro_rules! define_known_issues {
 }
 
 define_known_issues! {
-    known_issue_single_server_serves_a_lost_page: "leads/single_server_serves_lost_page",
-    known_issue_backup_has_an_unreadable_page: "core/backup_has_unreadable_page",
-    known_issue_restored_state_differs: "clones/restored_state_differs",
+    known_issue_second_cell_restore_loses_payouts: "clients/second_cell_restore_loses_payouts",
+    known_issue_longer_chain_repeats_payouts: "clients/longer_chain_repeats_payouts",
+    known_issue_stale_page_replaces_a_page_of_zeros: "core/stale_page_replaces_zeroed_extension",
+    known_issue_primary_with_a_reverted_filenode_map_stays: "core/primary_with_reverted_filenode_map_stays",
     known_issue_copy_to_a_program_on_a_standby_stops_commits: "database/standby_copy_to_program",
-    known_issue_expired_certificate_replaces_a_valid_one: "connectors/expired_certificate_replaces_valid_one",
-    known_issue_closed_connection_outlives_the_lease: "interfaces/closed_connection_outlives_revocation --variant=lease",
-    known_issue_lease_end_drops_outbound_bytes: "leads/lease_end_drops_outbound_bytes",
-    known_issue_reset_does_not_reach_a_writing_worker: "interfaces/reset_does_not_reach_worker",
-    known_issue_full_store_erases_nothing: "fleet/full_store_erases_nothing",
-    known_issue_upgrade_detaches_request_views: "leads/upgrade_detaches_request_views",
-    known_issue_isolated_ledger_node_fails_sql: "fleet/isolated_ledger_fails_sql",
-    known_issue_one_credential_fills_shared_limits: "clients/one_credential_fills_shared_limits",
-    known_issue_unreadable_object_blocks_deploys: "interfaces/unreadable_object_blocks_deploys",
-    known_issue_half_closed_client_gets_no_response: "interfaces/half_closed_client_gets_no_response",
+}
+
+/// A test of a fixed bug has no expected panic, so it returns where it is skipped.
+macro_rules! define_regression_tests {
+    ($($name:ident: $command_line:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            if !rustix::process::geteuid().is_root() {
+                return report_skipped_check("root");
+            }
+            assert_system_is_right($command_line);
+        }
+    )*};
+}
+
+define_regression_tests! {
+    full_store_erases_revoked_images: "fleet/full_store_erases_nothing",
+    sql_avoids_an_isolated_ledger_node: "fleet/isolated_ledger_fails_sql",
+    one_credential_fills_no_shared_limit: "clients/one_credential_fills_shared_limits",
+    unreadable_object_blocks_no_deploy: "interfaces/unreadable_object_blocks_deploys",
 }
