@@ -20,7 +20,8 @@ and `runs/` describe the system as it was then.
 ## Bugs
 
 The [known issues](../docs/known-issues.md) say what remains of each bug that is not fully fixed, and
-[one file](runs/cost-of-the-fixes.md) has what the fixes cost together.
+two files have what the fixes cost together, [up to 0.3.0](runs/cost-of-the-fixes.md) and [since](runs/cost-of-the-fixes-since-0.3.0.md).
+[Where the time goes](runs/where-the-time-goes.md) measures the main job. The numbers 177 to 259 belong to bugs whose records and fixes were lost. Those that were found again have new numbers, and the others may still exist.
 
 | Number | Bug | State |
 |---|---|---|
@@ -166,50 +167,50 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 108 | [The lost file of an empty table stopped all commits](bugs/108-missing-empty-file.md); [A file that reverted to before its truncation brought deleted rows back](bugs/108-reverted-truncation.md) | Fixed, except for truncations from before this release |
 | 109 | [`replace-member` replaced a machine without its checks](bugs/109-unchecked-replacement.md) | Fixed |
 | 110 | [A member accepted a lost page at its first guarded start](bugs/110-unguarded-start-accepts-lost-page.md) | Fixed, except for a winner of the election with unguarded data |
-| 111 |  | Open. Commit 207ee3f0 runs a single server under the page guard; it still needs a tester and a full test run. |
+| 111 | [A single server served a zeroed or truncated table](bugs/111-single-server-serves-lost-page.md) | Fixed |
 | 112 | [A brief clearing of `synchronous_standby_names` lost acknowledged commits](bugs/112-brief-clearing-of-standbys.md) | Fixed |
 | 113 | [A staged call gave its target a second placement](bugs/113-second-placement.md) | Fixed |
 | 114 | [One cell's restore damaged the others](bugs/114-restore-damages-other-cells.md) | Fixed |
-| 115 | [Calls between cells were lost or repeated](bugs/115-calls-between-cells.md) | Fixed, except for default request IDs in a chain or a cancellation |
-| 116 | [A trial wrote into the live cluster, and a restore accepted later files](bugs/116-trial-reaches-live-cluster.md) | Fixed, except for hard links and a tablespace that the WAL creates |
+| 115 | [Calls between cells were lost or repeated](bugs/115-calls-between-cells.md) | Fixed, except for bugs 296, 299 and 306 |
+| 116 | [A trial wrote into the live cluster, and a restore accepted later files](bugs/116-trial-reaches-live-cluster.md) | Fixed |
 | 117 | [`rollback` aborted the gateway](bugs/117-rollback-aborts-gateway.md) | Fixed |
 | 118 | [A late rejection answered the next caller with another card number](bugs/118-node-late-error.md); [A failed Express request's entry committed with the next request](bugs/118-node-late-staging.md); [A GET's thread wrote in the next POST](bugs/118-read-writes-in-next-request.md); [A failed Python or Java handler's thread staged into the next request](bugs/118-stored-context-after-a-failure.md); [SQL that a committed handler did not wait for commits with a later request](bugs/118-unreported-sql.md) | Partly fixed |
-| 119 | [A write that Knex had cancelled committed](bugs/119-cancelled-write-commits.md) | Fixed |
+| 119 | [A write that Knex had cancelled committed](bugs/119-cancelled-write-commits.md); [A routine's `pg_cancel_backend` cancelled nothing](bugs/119-cancellation-in-a-routine.md) | Fixed |
 | 120 | [A role's `serializable` default was ignored](bugs/120-default-isolation-ignored.md); [A dump's row security stopped applying](bugs/120-dump-disables-row-security.md) | Fixed |
-| 121 | [A deposed primary's constraint gave a final error](bugs/121-deposed-primary-fails-constraint.md); [A file system error reached the handler as its own](bugs/121-disk-error-reaches-handler.md); [A ledger outage reached the handler as a connection error](bugs/121-handshake-failure-is-final.md); [A restore hook read a deposed primary](bugs/121-hook-reads-deposed-primary.md) | Fixed |
+| 121 | [A deposed primary's constraint gave a final error](bugs/121-deposed-primary-fails-constraint.md); [A file system error reached the handler as its own](bugs/121-disk-error-reaches-handler.md); [A ledger outage reached the handler as a connection error](bugs/121-handshake-failure-is-final.md); [A restore hook read a deposed primary](bugs/121-hook-reads-deposed-primary.md); [Initialization stored its fallback for a server's failure in the image](bugs/121-initialization-stores-a-fallback.md) | Fixed |
 | 122 | [Migrations applied twice, changed data or were lost](bugs/122-migrations-differ-from-psql.md) | Fixed |
 | 123 | [A failed statement got a description that its driver had not asked for](bugs/123-description-before-error.md); [A JDBC statement returned other columns after a migration](bugs/123-description-of-failed-execution.md); [A handshake's settings differed from a server's](bugs/123-handshake-options.md); [A partly sent write was acknowledged](bugs/123-partial-bind-is-acknowledged.md); [A script ran its `ROLLBACK` before its syntax error](bugs/123-script-with-syntax-error.md); [Settings with unusual names or values were dropped](bugs/123-settings-are-dropped.md) | Fixed |
 | 124 | [A routine's cached plan gave one tenant another's balance](bugs/124-cached-plan-keeps-tenant.md); [A write in a read-only block succeeded and was dropped](bugs/124-read-only-effects-are-dropped.md); [A routine's session setting was dropped](bugs/124-routine-setting-is-dropped.md); [A routine's session lock gave four workers one ID](bugs/124-session-lock-ends-with-invocation.md) | Fixed, except for settings that no source shows |
 | 125 | [A non-ASCII response header gave 500](bugs/125-non-ascii-header.md); [A route's 307 used up its key](bugs/125-redirect-uses-up-key.md); [A route's `{"status": "400"}` lost its entries](bugs/125-status-member-of-a-body.md); [A streamed response always failed on a route](bugs/125-streamed-route-response.md); [Without `[http]`, a 400 committed half a transfer](bugs/125-unlisted-4xx-commits.md) | Fixed |
-| 126 | [A child that failed before the checkpoint had status 0 in every worker](bugs/126-failed-child-before-checkpoint.md); [Node acknowledged a result before its handler had delivered one](bugs/126-node-pending-callback.md); [A forked child answered for its Rust parent](bugs/126-rust-forked-child.md); [An error in a stream of `lambda_runtime` committed](bugs/126-streamed-error.md) | Partly fixed |
+| 126 | [A child that failed before the checkpoint had status 0 in every worker](bugs/126-failed-child-before-checkpoint.md); [Node acknowledged a result before its handler had delivered one](bugs/126-node-pending-callback.md); [A forked child answered for its Rust parent](bugs/126-rust-forked-child.md); [An error in a stream of `lambda_runtime` committed](bugs/126-streamed-error.md); [Node acknowledged a return value while a callback waited for `zlib`](bugs/126-node-invisible-work.md) | Partly fixed |
 | 127 | [Java committed 1250 as 125000 or as 0, and an entry as `{}`](bugs/127-java-mapping.md) | Fixed |
 | 128 | [Java and Python reseeded a loader thread's generator](bugs/128-reseeding-during-initialization.md) | Fixed |
 | 129 | [Generators that the manual covers repeated in every worker](bugs/129-generators-in-every-worker.md) | Partly fixed |
 | 130 | [The clone check missed a frozen nonce in a JSON array of bytes](bugs/130-frozen-nonce-in-a-byte-array.md); [jsrsasign repeated ECDSA nonces](bugs/130-jsrsasign-repeats-nonces.md); [A Java generator from an after-restore hook repeated](bugs/130-time-and-identity-hash-seed.md) | Partly fixed |
 | 131 | [An `async def` restore hook never ran in a pinned root filesystem](bugs/131-asynchronous-hook-in-a-pinned-root.md); [Node and Java accepted hooks that nothing ran](bugs/131-hooks-without-their-runtime.md) | Fixed |
-| 132 | [ID libraries repeated in a branch that no probe reached](bugs/132-id-libraries.md) | The listed libraries are reseeded or refused; others repeat |
-| 133 | [A revocation did not reach a cell](bugs/133-revocation-misses-a-cell.md); [A revoked version kept sending through outbound connections](bugs/133-revoked-version-keeps-sending.md) | Partly fixed |
+| 132 | [ID libraries repeated in a branch that no probe reached](bugs/132-id-libraries.md); [Version 1 UUIDs of `gofrs/uuid` had the same node ID in all workers](bugs/132-gofrs-uuid.md) | The listed libraries are reseeded or refused; others repeat |
+| 133 | [A revocation did not reach a cell](bugs/133-revocation-misses-a-cell.md); [A revoked version kept sending through outbound connections](bugs/133-revoked-version-keeps-sending.md) | Fixed, except on a host without a lease |
 | 134 | [`rollback` needed hosts in every cell, and skipped a cell that had recovered](bugs/134-rollback-and-unready-cells.md) | Fixed |
-| 135 | [Card numbers and secrets leaked](bugs/135-leaks-of-cards-and-secrets.md) | Fixed, except for a full store |
+| 135 | [Card numbers and secrets leaked](bugs/135-leaks-of-cards-and-secrets.md); [A full directory store erased no revoked image](bugs/135-full-store-erases-nothing.md) | Fixed |
 | 136 | [The signature and the handler disagreed on `+` in a query](bugs/136-plus-in-a-signed-query.md); [An unsigned header delayed a signed Event](bugs/136-unsigned-delay.md) | Fixed, except for a copy under a new invocation ID |
 | 137 | [An abandoned delivery kept running](bugs/137-abandoned-delivery-keeps-running.md); [A deploy deleted the version that an Event named](bugs/137-deploy-deletes-a-named-version.md); [A stall of the database moved a queue's lease](bugs/137-lease-expires-in-a-stall.md); [A revocation replaced `max_age`](bugs/137-revocation-replaces-max-age.md); [A stall used up a message's retries](bugs/137-stall-counts-as-a-failure.md) | Fixed, except for one ledger node's stall under SQL |
 | 138 | [`audit` reported a permitted reuse](bugs/138-audit-reports-a-permitted-reuse.md); [Two payloads shared one response](bugs/138-coalesced-other-payload.md); [A fence became a committed value](bugs/138-fence-becomes-a-committed-value.md) | Fixed |
 | 139 | [Node and Java committed U+FFFD for invalid UTF-8](bugs/139-invalid-utf8.md); [Rust's `json!` commits NaN as null](bugs/139-nan-in-the-json-macro.md); [Node stored 4111111111111111113 as 4111111111111111000](bugs/139-node-rounds-integers.md); [A staged call's `Decimal` reached its receiver rounded](bugs/139-rounded-decimals.md) | Fixed, except for Rust's `json!` |
-| 140 | [A migration's losses and leftovers](bugs/140-migrations-destroy-or-keep-data.md) | Fixed, except for an indirect `setval` |
-| 141 |  | Open, not tried: outbound bytes are lost |
-| 142 |  | Open: the upgrade from 0.2.0 detaches views. Only the manual's remedy is corrected. |
+| 140 | [A migration's losses and leftovers](bugs/140-migrations-destroy-or-keep-data.md) | Fixed, except for some indirect `setval` calls |
+| 141 | [Outbound bytes were lost](bugs/141-outbound-bytes-are-lost.md) | Fixed |
+| 142 | [The upgrade from 0.2.0 detached views, triggers and publications](bugs/142-upgrade-detaches-views.md) | Fixed by a refusal |
 | 143 | [The test workers passed what a cluster fails](bugs/143-test-workers.md) | Fixed |
-| 144 |  | Open, not tried: process state changes at a restore |
+| 144 | [Four kinds of process state changed silently at a restore](bugs/144-restored-process-state.md) | Fixed or refused, except for some private mappings |
 | 145 |  | Open, not examined: losses and leads that were found by reading |
 | 146 | [One member's damage stopped the database for good](bugs/146-damage-stops-the-database.md) | Fixed |
 | 147 | [A misdirected node stopped another database](bugs/147-misdirected-node.md); [Nodes kept a replaced address after a restore](bugs/147-replaced-address-outlasts-restore.md) | Fixed, except for a standby's `COPY TO PROGRAM` |
 | 148 | [Gateways with one URL survived `init-cells` on an empty cluster](bugs/148-empty-cluster-keeps-old-gateways.md); [A gateway's metrics needed cell 0](bugs/148-gateway-metrics-need-cell-0.md); [A generated request ID selected a cell that was down](bugs/148-generated-id-selects-a-down-cell.md); [One gateway's partition failed the reservations of all](bugs/148-isolated-gateway-fails-reservations.md); [One function's reservations blocked every large commit](bugs/148-large-commit-waits-for-a-down-cell.md); [A stalled cell's requests used up a function's limits](bugs/148-stalled-cell-holds-the-gateway.md) | Fixed, except for a healthy home of unique values |
 | 149 | [asyncpg could not use an array or an enum](bugs/149-asyncpg-type-lookup.md); [HikariCP got a pool of one connection](bugs/149-hikari-pool-size.md); [No function deployed with Python 3.9](bugs/149-python-39.md) | Fixed, except for LLVM's OpenMP |
-| 150 |  | Open: SQL goes to a faulty ledger node |
+| 150 | [SQL failed on a stalled or stopping ledger node](bugs/150-sql-on-a-stalled-or-stopping-ledger-node.md) | Fixed |
 | 151 | [A paused gateway held the feed's lock](bugs/151-paused-gateway-locks-the-feed.md) | Fixed, except for the delay during `pg_dump` |
-| 152 |  | Open, except for a migration's `lock_timeout`: one function fills shared limits |
-| 153 |  | Open, except for status 500 of S3: slow and damaged stores |
-| 154 | [`status` did not warn of a member without a zone](bugs/154-member-without-a-zone.md) | Open, except for a member's zone: false warnings and missing responses |
+| 152 | [One function filled a gateway's limits on logs, feeds and migrations](bugs/152-one-function-fills-shared-limits.md) | Fixed, except for many short entries |
+| 153 | [A slow or damaged store stopped rollouts](bugs/153-slow-and-damaged-stores.md) | Fixed, except for a drain during a canary |
+| 154 | [`status` did not warn of a member without a zone](bugs/154-member-without-a-zone.md); [A half-closed client got no response, and commands outlasted their limit](bugs/154-missing-responses.md) | Fixed, except for a false warning of `status` |
 | 155 |  | Partly fixed: contradictions between the manual's pages |
 | 156 |  | Open: the earlier outages and delays |
 | 157 | [Three tests of the rewind failed in the unreleased work](bugs/157-refused-rewinds.md) | No bug of a release |
@@ -217,21 +218,44 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 159 | [`up --port 0` exited if another process took a picked port](bugs/159-picked-port-is-taken.md) | Fixed, except for the ports of members |
 | 160 | [One stalled clone refused a correct function](bugs/160-one-stall-refuses-a-deploy.md) | Fixed, except for late responses on a starved machine |
 | 161 |  | Partly fixed: the expected failures and the deleted SQL tests are back |
-| 162 |  | Open: the history checker has no invalid entries and no power loss |
+| 162 | [The history checker missed bug 101](bugs/162-checker-lacks-invalid-entries.md) | Partly fixed: the checker has no power loss |
 | 163 | [A restore skipped no value of a sequence behind a view or a routine](bugs/163-indirect-sequences.md) | Fixed |
 | 164 | [Release 0.2.0 served one cell as a whole cluster](bugs/164-going-back-with-cells.md) | Fixed |
 | 165 | [A file that a rename replaced was no longer checked](bugs/165-file-replaced-by-a-rename.md) | Fixed |
 | 166 | [A page from before a rewind was accepted](bugs/166-page-from-before-a-rewind.md) | Fixed |
 | 167 | [A Go `rand.Source` in a local variable was neither reseeded nor refused](bugs/167-go-source-in-a-local-variable.md) | Fixed |
-| 168 |  | Open, not tried: a probe passes if one clone's first request succeeds |
+| 168 | [A probe passed if one clone's first request succeeded](bugs/168-first-request-fails-in-some-clones.md) | Fixed, unless few clones fail |
 | 169 | [A handler's fallback committed after the kernel had killed its child](bugs/169-child-killed-for-memory.md) | Fixed, except for the host's own shortage |
 | 170 | [A switch in a handshake's `options` was ignored](bugs/170-handshake-switch-ignored.md) | Fixed with bug 123: ignored handshake options |
 | 171 | [The manual's second restore checked the markers of the first](bugs/171-second-restore-checks-old-markers.md) | Fixed in the manual |
 | 172 | [A restored backup erased the chunks of a later version](bugs/172-restore-erases-later-chunks.md) | Fixed |
 | 173 | [The manual's steps for cells stopped every gateway under systemd](bugs/173-units-cannot-run-cells.md) | Fixed in the manual; not run under systemd |
-| 174 |  | Open, not tried: a backup copies a sector of garbage |
-| 175 |  | Open, not tried: a gateway loads an expired certificate |
-| 176 |  | Open, not tried: a PostgreSQL without LZ4 does not start |
+| 174 | [A backup copied a sector of garbage and passed verification](bugs/174-backup-copies-garbage.md) | Fixed |
+| 175 | [A gateway replaced its valid TLS certificate with an expired one](bugs/175-expired-certificate.md) | Fixed |
+| 176 | [No server started on a PostgreSQL without LZ4](bugs/176-postgresql-without-lz4.md) | Fixed for a single server. A member refuses that build. |
+| 260 | [A server whose control file had reverted lost its later commits](bugs/260-reverted-control-file.md) | Fixed |
+| 261 | [A live node joined a trial restore](bugs/261-live-node-joins-a-trial.md) | Fixed for a node that has its state directory |
+| 265 | [The upgrade failed running calls of 0.3.0](bugs/265-upgrade-drops-running-routines.md) | Fixed |
+| 270 | [Each SQL commit read all locks of the server](bugs/270-each-commit-reads-all-locks.md) | Fixed |
+| 275 | [`deploy` refused a Go program that had discarded a time-seeded source](bugs/275-go-discarded-source.md) | Fixed |
+| 276 | [`deploy` refused a Java function that only parses an `ObjectId`](bugs/276-java-object-id.md) | Fixed |
+| 277 | [An exception in a handler's `queueMicrotask` callback gave 503](bugs/277-node-microtask-error.md) | Fixed |
+| 278 | [orjson, msgspec and `yaml.safe_dump` raised on a payload's long fraction](bugs/278-serializers-refuse-long-fractions.md) | Fixed for the common serializers |
+| 279 | [A Java class with a Jackson annotation failed each request](bugs/279-jackson-annotations.md) | Fixed |
+| 285 | [A page from before a truncation returns in place of a page of zeros](bugs/285-stale-page-replaces-zeros.md) | Open: a fix needs a distinct entry for pages of zeros |
+| 286 | [A running primary that fails each new session is not replaced](bugs/286-primary-with-a-reverted-filenode-map.md) | Open, not tried |
+| 287 | [`revoke` turned running requests into function errors and dead letters](bugs/287-revocation-causes-function-errors.md) | Fixed |
+| 290 | [Node failed a handler that computed the successor of a long string ID](bugs/290-string-id-taken-for-a-rounded-integer.md) | Fixed |
+| 291 | [Valid requests got 503 after several function errors](bugs/291-idle-workers-exhaust-executions.md) | Fixed |
+| 292 | [A finished Node handler timed out after a write to a socket that never replies](bugs/292-one-way-socket-blocks-the-result.md) | Partly fixed |
+| 293 | [A minified bundle of jsrsasign repeated ECDSA nonces](bugs/293-minified-jsrsasign-repeats-nonces.md) | Fixed |
+| 294 | [Java doubled a list's elements when it read its own output](bugs/294-java-doubles-a-list.md) | Fixed |
+| 295 | [A restored cell served a version on the schema from before its migration](bugs/295-restored-cell-serves-an-older-schema.md) | Fixed for functions that this release has migrated |
+| 296 | [A retry with other messages repeated its call after a restore](bugs/296-shifted-call-repeats.md) | Fixed, except for reordered calls with default IDs |
+| 297 | [A column named `assetValue` made a migration lock all sequences](bugs/297-column-name-locks-all-sequences.md) | Fixed |
+| 298 | [A second restore of cell 0 made a revoked credential valid](bugs/298-second-restore-undoes-revocation.md) | Fixed |
+| 299 | [After restores of two cells in turn, a payout remained only as a dead letter](bugs/299-second-restore-loses-repeated-call.md) | Open |
+| 301 | [A Node result acknowledged a debit without its credit](bugs/301-node-result-precedes-pending-work.md) | Fixed |
 
 ## Bugs without a file of their own
 

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use clonesafe_test_support::report_skipped_check;
 
-use crate::harness::{Binary, find_repository_path};
+use crate::harness::find_repository_path;
 
 /// `command_line` is a script's path and its arguments.
 fn assert_system_is_right(command_line: &str) {
@@ -22,10 +22,6 @@ fn assert_system_is_right(command_line: &str) {
         .current_dir(find_repository_path(""))
         .env("PYTHONDONTWRITEBYTECODE", "1")
         .env("CLONESAFE_BINARY", env!("CARGO_BIN_EXE_clonesafe"))
-        .env(
-            "RELEASED_BINARY",
-            Binary::Released.find_source_path("clonesafe"),
-        )
         .output()
         .unwrap();
     let [stdout, stderr] =
