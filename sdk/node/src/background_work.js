@@ -17,8 +17,6 @@ const SQL_PORT = 5432;
 // Their longer timers close idle connections. The others open one, or flush its writes.
 const POOL_PATH = /\/node_modules\/(generic-pool|pg-pool|postgres|sequelize-pool|tarn)\//;
 const MAX_POOL_WORK_DELAY_MS = 250;
-// Unlike those of the other pools, none of its timers starts a query.
-const PG_POOL_PATH = "/node_modules/pg-pool/";
 const OWN_PATH = /\/var\/task\/(?!node_modules\/)/;
 
 /**
@@ -28,7 +26,6 @@ const OWN_PATH = /\/var\/task\/(?!node_modules\/)/;
  * @property {number} [_idleTimeout]
  * @property {number | null} [_repeat]
  * @property {() => boolean} [hasRef]
- * @property {() => void} [unref]
  * @property {Function} [write]
  * @property {Function} [ondone] Only an asynchronous job has this callback.
  */
@@ -168,11 +165,6 @@ const answeredWriteCounts = new WeakMap();
  * @type {WeakMap<object, number>}
  */
 const transferTimes = new WeakMap();
-/**
- * The idle connections that `unrefIdleConnections` has taken out of the event loop's count.
- * @type {Set<Socket>}
- */
-const unreferencedSockets = new Set();
 /** A destroyed socket is absent from Node's lists, although its `close` event is still to come. */
 let hasDestroyedSocket = false;
 
@@ -197,7 +189,6 @@ function trackBackgroundWork() {
   function recordWrite(...parameters) {
     postgres.recordWrite(this, parameters[0]);
     transferTimes.set(this, process.uptime());
-    if (unreferencedSockets.delete(this)) this.ref();
     return Reflect.apply(writeData, this, parameters);
   }
   Socket.prototype.write = recordWrite;
@@ -212,8 +203,6 @@ function trackBackgroundWork() {
 function recordEarlierWork() {
   if (!HAS_SQL) resources.clear();
   threads.clear();
-  for (const socket of unreferencedSockets) socket.ref();
-  unreferencedSockets.clear();
   earlierWork = listWork();
   earlierWriteCounts = new Map(listReferencedHandles().map((item) => [item, item.bytesWritten]));
 }
@@ -307,34 +296,11 @@ async function waitForCallbacks(ignored, isFinished) {
   }
 }
 
-/**
- * Lets the event loop become empty beside a pool's idle PostgreSQL connections, until `isFinished` is true.
- * @param {() => boolean} isFinished
- */
-async function unrefIdleConnections(isFinished) {
-  for (;;) {
-    await sleep(POLL_INTERVAL_MS, undefined, { ref: false });
-    if (isFinished()) return;
-    for (const handle of listReferencedHandles()) {
-      const isOpen = handle instanceof Socket && !handle.writableEnded;
-      if (isOpen && postgres.findSession(handle)?.isIdle) {
-        unreferencedSockets.add(handle.unref());
-      }
-    }
-    for (const { resource, origin } of unreferencedSockets.size > 0 ? resources.values() : []) {
-      if (origin && !resource._destroyed && findTimerCaller(origin)?.includes(PG_POOL_PATH)) {
-        resource.unref?.();
-      }
-    }
-  }
-}
-
 module.exports = {
   HAS_SQL,
   isCompiling,
   recordEarlierWork,
   trackBackgroundWork,
-  unrefIdleConnections,
   waitForCallbacks,
   waitForNewWork,
 };

@@ -5,13 +5,7 @@ const { statSync } = require("node:fs");
 const path = require("node:path");
 const { Stream } = require("node:stream");
 const { pathToFileURL } = require("node:url");
-const {
-  HAS_SQL,
-  isCompiling,
-  recordEarlierWork,
-  unrefIdleConnections,
-  waitForCallbacks,
-} = require("./background_work.js");
+const { isCompiling, recordEarlierWork, waitForCallbacks } = require("./background_work.js");
 const { runInExecution } = require("./executions.js");
 const { parsePayload } = require("./payload.js");
 
@@ -151,7 +145,6 @@ function callHandler(handler, { headers, body }) {
         hasResult = true;
         sendDeferredResult = () => resolve(result);
         handleEmptyEventLoop = sendDeferredResult;
-        if (HAS_SQL) unrefIdleConnections(() => isSettled);
       } else if (error != null || !sendDeferredResult) {
         context.done(error, result);
       }

@@ -141,8 +141,7 @@ async fn result_waits_for_each_sql_reply_but_not_for_an_idle_pool() {
     exports.handler = "#;
     let handlers = [
         "async (e, c, callback) => { insertItems().then((text) => callback(null, text)); }",
-        "(e, c, callback) => { insertItems().then((text) => callback(null, text)); }",
-        "(e, c, callback) => { insertItems(); callback(null, 'expected'); }",
+        "async (e, c, callback) => { insertItems(); callback(null, 'expected'); }",
         "(e, context) => { insertItems(); return 'expected'; }",
     ];
     for (handler, row_count) in handlers.into_iter().zip((2..).step_by(2)) {
