@@ -140,7 +140,7 @@ async fn result_waits_for_each_sql_reply_but_not_for_an_idle_pool() {
     }
     exports.handler = "#;
     let handlers = [
-        "async (e, c, callback) => { insertItems().then((text) => callback(null, text)); }",
+        "async (e, context) => { insertItems().then(context.succeed); }",
         "async (e, c, callback) => { insertItems(); callback(null, 'expected'); }",
         "(e, context) => { insertItems(); return 'expected'; }",
     ];
