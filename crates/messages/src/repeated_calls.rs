@@ -4,6 +4,7 @@
 //! repeated call's request ID, so a staged cancellation of that ID also cancels the lost call.
 
 use clonesafe_database::{Database, DatabaseError, parameters};
+use clonesafe_protocol::messages::FUNCTION_CALLER_PREFIX;
 use clonesafe_protocol::rpc::RequestKey;
 use futures::future::try_join_all;
 
@@ -19,7 +20,9 @@ const ORIGIN_SEARCH_SQL: &str = "
         FROM unnest($1::text[], $2::text[], $3::text[], $4::integer[], $5::integer[], $6::text[]) WITH ORDINALITY
             AS call (name, source_name, source_id, own_index, own_count, own_origin, index),
         LATERAL (
-            SELECT function_name, request_id, message_id, source_cell, source_count = own_count AS is_same_call FROM (
+            SELECT function_name, request_id, message_id, source_cell, source_count = own_count AS is_same_call,
+                nullif(source_request_id, source_id) AS other_parent_id
+            FROM (
                 SELECT * FROM clonesafe.message_receipts WHERE source_request_id = source_id
                 UNION SELECT * FROM clonesafe.message_receipts WHERE source_origin = own_origin OFFSET 0
             ) AS sibling
@@ -32,6 +35,9 @@ const ORIGIN_SEARCH_SQL: &str = "
 const STAGED_CALL_SQL: &str = "
     SELECT FROM clonesafe.forwarded_messages WHERE function_name = $1 AND request_id = $2 AND kind = 'call'
     UNION ALL SELECT FROM clonesafe.outbox WHERE function_name = $1 AND request_id = $2 AND kind = 'call' LIMIT 1";
+
+const STORED_CALL_SQL: &str = "
+    SELECT FROM clonesafe.messages WHERE function_name = $1 AND request_id = $2 AND conflict_id = 0 AND message_id <> 0";
 
 const WAITING_CANCELLATION_SQL: &str = "
     SELECT request_id FROM clonesafe.outbox
@@ -52,6 +58,8 @@ struct Receipt {
     staging_index: usize,
     /// It has the same index among the same number of calls.
     is_same_call: bool,
+    /// The ID of its staging request, if only that request's origin is the same.
+    other_parent_id: Option<String>,
 }
 
 #[derive(Default)]
@@ -100,6 +108,13 @@ impl Messages {
                 if self.has_staged_call(source_index, other).await? {
                     continue;
                 }
+                // So has an earlier one of the chain, and the lost call belongs to that.
+                if let Some(parent_id) = &receipt.other_parent_id
+                    && let Some(name) = key.caller.strip_prefix(FUNCTION_CALLER_PREFIX)
+                    && self.is_call_known(&build_key(name, parent_id)).await?
+                {
+                    continue;
+                }
                 if receipt.is_same_call {
                     comparison.lost_ids.push(other.request_id.clone());
                 }
@@ -118,6 +133,21 @@ impl Messages {
         let parameters = parameters![key.function_name.clone(), key.request_id.clone()];
         let rows = database.query_rows(STAGED_CALL_SQL, parameters, CALL_TIMEOUT);
         Ok(!rows.await?.is_empty())
+    }
+
+    /// Returns whether the call is staged, stored or committed. It searches in the order in which a call moves.
+    async fn is_call_known(&self, key: &RequestKey) -> Result<bool, MessageError> {
+        for cell_index in 0..self.gateway.count_cells() {
+            if self.has_staged_call(cell_index, key).await? {
+                return Ok(true);
+            }
+        }
+        let cell_index = self.gateway.find_cell_index(key).await?;
+        let database = self.open_store(cell_index).await?.database.with_barrier();
+        let parameters = parameters![key.function_name.clone(), key.request_id.clone()];
+        let rows = database.query_rows(STORED_CALL_SQL, parameters, CALL_TIMEOUT);
+        Ok(!rows.await?.is_empty()
+            || (self.gateway.find_commit(cell_index, key.clone()).await?).is_some())
     }
 
     /// Links the dead letter or the tombstone of `key` in `target` with the calls that it repeats.
@@ -229,6 +259,7 @@ pub(crate) async fn search_origins(
                 key: decode_message_key(row),
                 staging_index,
                 is_same_call: row.get("is_same_call"),
+                other_parent_id: row.get("other_parent_id"),
             });
         }
     }

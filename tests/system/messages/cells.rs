@@ -582,3 +582,28 @@ async fn call_that_another_request_stages_after_a_restore_repeats_none_of_its_ow
     commit_order(&cluster, "second").await;
     assert_eq!(list_pending_ids(&cluster).await, [lost_id]);
 }
+
+#[tokio::test]
+async fn reordered_chains_with_stable_ids_lose_no_call_after_a_restore() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let [_, order_id] = create_request_ids("void", "order");
+    let payout_ids = create_call_ids("payout", ["first", "second"]);
+    // Only the settlement at index 0 is due.
+    let commit_order = async |cluster: &Cluster, merchants: [usize; 2]| {
+        let settlements = std::iter::zip(merchants, [0, 600]).map(|(merchant, delay_s)| {
+            let [_, request_id] = create_request_ids("void", &format!("settlement-{merchant}"));
+            let mut call = build_call("void", &request_id, delay_s);
+            call["payload"] = json!({"calls": [build_call("void", &payout_ids[merchant], 600)]});
+            call
+        });
+        let payload = json!({"calls": Vec::from_iter(settlements)});
+        commit_request(cluster, &order_id, &payload).await;
+        wait_for_row_count(cluster, 1, "ledger_entries", 2).await;
+        wait_for_row_count(cluster, 1, "outbox", 0).await;
+    };
+    commit_order(&cluster, [0, 1]).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    commit_order(&cluster, [1, 0]).await;
+    assert_eq!(list_pending_ids(&cluster).await[..2], payout_ids);
+}
