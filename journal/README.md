@@ -249,13 +249,15 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 291 | [Valid requests got 503 after several function errors](bugs/291-idle-workers-exhaust-executions.md) | Fixed |
 | 292 | [A finished Node handler timed out after a write to a socket that never replies](bugs/292-one-way-socket-blocks-the-result.md) | Partly fixed |
 | 293 | [A minified bundle of jsrsasign repeated ECDSA nonces](bugs/293-minified-jsrsasign-repeats-nonces.md) | Fixed |
-| 294 | [Java doubled a list's elements when it read its own output](bugs/294-java-doubles-a-list.md) | Fixed |
-| 295 | [A restored cell served a version on the schema from before its migration](bugs/295-restored-cell-serves-an-older-schema.md) | Fixed for functions that this release has migrated |
+| 294, 304 | [Java doubled a list's elements when it read its own output](bugs/294-java-doubles-a-list.md) | Fixed |
+| 295, 300 | [A restored cell served a version on the schema from before its migration](bugs/295-restored-cell-serves-an-older-schema.md) | Fixed for functions that this release has migrated |
 | 296 | [A retry with other messages repeated its call after a restore](bugs/296-shifted-call-repeats.md) | Fixed, except for reordered calls with default IDs |
 | 297 | [A column named `assetValue` made a migration lock all sequences](bugs/297-column-name-locks-all-sequences.md) | Fixed |
 | 298 | [A second restore of cell 0 made a revoked credential valid](bugs/298-second-restore-undoes-revocation.md) | Fixed |
 | 299 | [After restores of two cells in turn, a payout remained only as a dead letter](bugs/299-second-restore-loses-repeated-call.md) | Open |
-| 301 | [A Node result acknowledged a debit without its credit](bugs/301-node-result-precedes-pending-work.md) | Fixed |
+| 301 to 303 | [A Node result acknowledged a debit without its credit](bugs/301-node-result-precedes-pending-work.md) | Fixed |
+| 305 | [A reordered chain's payout became a dead letter after a restore](bugs/305-reordered-chain-becomes-dead-letter.md) | Fixed |
+| 306 | [A chain paid twice after a restore if the retry staged one more first call](bugs/306-longer-chain-repeats-call.md) | Open |
 
 ## Bugs without a file of their own
 

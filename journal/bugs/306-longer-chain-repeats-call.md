@@ -6,3 +6,5 @@
 
 **Open.** IDs from `derive_id` prevent the repeat. A fix needs each call's path of indexes and numbers, compared up to the first difference. A digest of the numbers was rejected:
 it would make dead letters of a deterministic chain whose branches differ in size.
+
+**Test.** `known_issue_longer_chain_repeats_payouts`
