@@ -93,3 +93,8 @@ The test now waits three times for two ticks and for the lock that a pass holds.
 
 `members_restart_with_fewer_worker_processes` failed once in the whole suite, while several builds and clusters saturated the same disk. Its members' logs show that PostgreSQL needed 8.4 s to sync
 each data directory at the start, which the 12 s of `assert_election` include. The election had begun 1 s after that. The test is unchanged, so it and the others with that limit can fail on such a disk.
+
+## A visibility map needs the end of older transactions
+
+`old_visibility_map_is_removed_from_a_stopped_and_from_a_running_member` failed once in its setup, because the table had no visibility map. Vacuum creates none while a transaction that precedes
+the table's row is open, as one of the test's writer can be. The setup now repeats the vacuum until the page is all-visible. The faults and assertions are unchanged.

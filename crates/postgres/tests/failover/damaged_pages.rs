@@ -32,7 +32,13 @@ impl Scenario {
         let statement =
             "CREATE TABLE balance WITH (autovacuum_enabled = off) AS SELECT 1 AS amount";
         client.batch_execute(statement).await.unwrap();
-        client.batch_execute("VACUUM FREEZE balance").await.unwrap();
+        // Vacuum creates no visibility map while an older transaction of the writer is open.
+        let is_all_visible = async || {
+            client.batch_execute("VACUUM FREEZE balance").await.unwrap();
+            let query = "SELECT relallvisible::text FROM pg_class WHERE relname = 'balance'";
+            query_text(&client, query).await == "1"
+        };
+        POLLER.wait_until("the frozen page", is_all_visible).await;
         let table_path = query_text(&client, "SELECT pg_relation_filepath('balance')").await;
         let scenario = Self {
             cluster,
