@@ -11,6 +11,7 @@ base = {"base": sys.base_prefix, "platbase": sys.base_exec_prefix}
 is_virtual = sys.prefix != sys.base_prefix
 description = {
     "executable": os.path.realpath(sys.executable),
+    "launcher": sys.executable,
     "version": sys.version,
     "cache_tag": sys.implementation.cache_tag,
     "standard_library": sysconfig.get_path("stdlib"),

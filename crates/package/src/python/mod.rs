@@ -65,8 +65,8 @@ pub(crate) fn add_sdk(bundle: &mut Bundle) -> Result<(), PackageError> {
 pub(crate) struct Interpreter {
     /// The ELF executable behind any shim or virtual environment.
     pub executable: PathBuf,
-    /// The program that was inspected.
-    #[serde(skip)]
+    /// The interpreter behind any shim, in its virtual environment. After an installation, pyenv's
+    /// shim rewrites all shims, which can fail if another process does so concurrently.
     launcher: PathBuf,
     version: String,
     cache_tag: String,
@@ -110,7 +110,6 @@ impl Interpreter {
                 path: launcher.to_owned(),
                 error,
             })?;
-        interpreter.launcher = launcher.to_owned();
         interpreter
             .virtual_environment_packages
             .take_if(|_| !is_named_by_path);

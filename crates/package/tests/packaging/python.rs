@@ -42,6 +42,27 @@ fn python_runs_with_its_requirements_which_are_installed_once() {
     );
 }
 
+/// After `-m pip install`, pyenv's shim rewrites all shims, which can fail beside another deploy.
+#[test]
+fn pip_runs_without_the_shim_of_a_version_manager() {
+    let mut fixture = Fixture::new(
+        r#"echo six==1.16.0 > requirements.txt; touch app.py
+           mkdir ../shims; cat > ../shims/python3 <<'END'
+#!/bin/sh
+/usr/bin/python3 "$@" && [ "$1 $2" != "-m pip" ]
+END
+           chmod +x ../shims/python3"#,
+    );
+    fixture.search_path = fixture.directory.join("../shims").into();
+    let root = fixture.build_root("runtime = 'python'\nhandler = 'app.handler'");
+    assert!(
+        root.directory
+            .path()
+            .join("var/lang/lib/function/site-packages/six.py")
+            .exists()
+    );
+}
+
 #[test]
 fn the_distributions_python_runs_from_a_virtual_environment() {
     let mut fixture = Fixture::new(&format!(

@@ -54,7 +54,7 @@ fn project_dependencies_are_installed_unless_pip_would_select_others() {
 #[test]
 fn uv_installs_the_locked_versions_and_current_local_packages() {
     let mut fixture = Fixture::new(&format!(
-        r#"{LOCAL_PACKAGE} python3 -m pip install --quiet --target ../tools uv==0.14.1
+        r#"{LOCAL_PACKAGE} /usr/bin/python3 -m pip install --quiet --target ../tools uv==0.14.1
         printf '[project]\nname = "a"\nversion = "1"\ndependencies = ["six", "tax-rules"]\n' > pyproject.toml
         printf '[tool.uv.sources]\ntax-rules = {{path = "../tax rules", editable = true}}' >> pyproject.toml
         ../tools/bin/uv lock --quiet --no-python-downloads --upgrade-package six==1.16.0"#
