@@ -5,7 +5,7 @@
 const { createHook } = require("node:async_hooks");
 const { Socket } = require("node:net");
 const { setImmediate: waitForImmediate, setTimeout: sleep } = require("node:timers/promises");
-const { isOwnedByLatestExecution } = require("./executions.js");
+const { isOwnedByLatestExecution, recordWriter } = require("./executions.js");
 const postgres = require("./postgres_sockets.js");
 
 /** Without SQL, only the running execution's own work is recorded. */
@@ -75,6 +75,7 @@ function recordResource(id, type, _triggerId, resource) {
 function interceptCompression(id, resource) {
   const startJob = /** @type {Function} */ (resource.write);
   resource.write = (/** @type {unknown[]} */ ...parameters) => {
+    recordWriter(resource);
     startJob.apply(resource, parameters);
     compressions.set(id, { resource, jobCount: (compressions.get(id)?.jobCount ?? 0) + 1 });
   };

@@ -2,7 +2,7 @@
 // Tells which execution has started the running code.
 //
 // `AsyncLocalStorage` would attribute each callback of a pooled connection to the execution that
-// opened it. Here a socket belongs to its last writer instead.
+// opened it. Here a socket or a compression stream belongs to its last writer instead.
 
 const { AsyncResource, createHook, executionAsyncResource } = require("node:async_hooks");
 const net = require("node:net");
@@ -69,6 +69,14 @@ function interceptMicrotasks() {
   };
 }
 
+/**
+ * Gives the later callbacks of `handle` to the execution that has started the running code.
+ * @param {object} handle
+ */
+function recordWriter(handle) {
+  Reflect.set(handle, OWNER, getOwnerId());
+}
+
 /** @param {string} methodName */
 function interceptWrites(methodName) {
   const writeData = Reflect.get(net.Socket.prototype, methodName);
@@ -117,6 +125,7 @@ module.exports = {
   isContextOfLaterExecution,
   isErrorOfLatestExecution,
   isOwnedByLatestExecution,
+  recordWriter,
   runInExecution,
   trackExecutions,
 };

@@ -42,6 +42,18 @@ def test_number_of_a_payload_keeps_all_digits(text):
     assert event["amount"][0] + 0.5 == float(text) + 0.5
 
 
+@pytest.mark.parametrize(
+    "text", ["90299516.19558831", "89170815019.638824", "0.397222764597278399"]
+)
+def test_amount_that_equals_a_padded_float_by_chance_keeps_all_digits(text):
+    assert encode_response(parse_payload(text.encode())) == text.encode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a padded float")
+def test_known_issue_amount_near_a_short_one_keeps_all_digits():
+    assert encode_response(parse_payload(b"73786154.10179999")) == b"73786154.10179999"
+
+
 def test_long_number_that_a_float_can_hold_is_a_plain_float():
     numbers = parse_payload(b"[0.30000000000000004, 12.500000000000000000, 19.989999999999998]")
     assert list(map(type, numbers)) == [float] * 3

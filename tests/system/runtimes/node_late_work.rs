@@ -14,7 +14,7 @@ const net = require("node:net");
 const { setImmediate: waitForImmediate } = require("node:timers/promises");
 const { stageEntries } = require("clonesafe");
 
-let currentContext, wakeWork, pooledSocket;
+let currentContext, wakeWork, pooledSocket, sharedStream;
 const wakeup = new Promise((resolve) => { wakeWork = resolve; });
 let [hasLateWork, isAwake] = [false, false];
 net.createServer((socket) => socket.on("data", async (data) => {
@@ -62,6 +62,11 @@ exports.handler = async (event, context) => {
   } else if (event.usesPool) {
     await new Promise((resolve) => sendText("own", () => {
       if (event.error) throw new URIError(event.error);
+      resolve(stageEntries(currentContext, ["own"]));
+    }));
+  } else if (event.usesStream) {
+    sharedStream ??= require("node:zlib").createDeflate().resume();
+    await new Promise((resolve) => sharedStream.write("own", () => {
       resolve(stageEntries(currentContext, ["own"]));
     }));
   } else if (hasLateWork) {
@@ -126,4 +131,14 @@ async fn callback_of_a_pooled_connection_belongs_to_the_request_that_uses_it() {
     assert_eq!(cluster.count_ledger_entries().await, 2);
     let third = send_request(&cluster, json!({"usesPool": true, "error": "own"})).await;
     assert_eq!(third.parse_json()["errorType"], "URIError");
+}
+
+/// A WebSocket keeps one compression stream for all its messages.
+#[tokio::test]
+async fn callback_of_a_compression_stream_belongs_to_the_request_that_uses_it() {
+    let cluster = start_cluster().await;
+    let first = send_request(&cluster, json!({"usesStream": true})).await;
+    let second = send_request(&cluster, json!({"usesStream": true})).await;
+    assert_eq!(first.get_generation(), second.get_generation());
+    assert_eq!(cluster.count_ledger_entries().await, 2);
 }

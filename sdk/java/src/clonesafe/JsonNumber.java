@@ -10,6 +10,8 @@ final class JsonNumber extends BigDecimal {
     private static final long serialVersionUID = 1;
     private static final int EXACT_DIGIT_COUNT = 15;
     private static final int MAX_CURRENCY_SCALE = 4;
+    /** With a higher limit, many long amounts would equal a padded double by chance. */
+    private static final int MAX_UNPADDED_DIGIT_COUNT = 12;
 
     final String text;
 
@@ -37,7 +39,8 @@ final class JsonNumber extends BigDecimal {
         }
         // Some encoders write every double with more digits, as in 0.10000000000000001.
         BigDecimal padded = new BigDecimal(value, new MathContext(precision(), RoundingMode.HALF_EVEN));
-        boolean isPaddedDouble = scale() > MAX_CURRENCY_SCALE && compareTo(padded) == 0;
-        return isPaddedDouble || compareTo(BigDecimal.valueOf(value)) == 0;
+        BigDecimal shortest = BigDecimal.valueOf(value).stripTrailingZeros();
+        boolean canBePadded = scale() > MAX_CURRENCY_SCALE && shortest.precision() <= MAX_UNPADDED_DIGIT_COUNT;
+        return canBePadded && compareTo(padded) == 0 || compareTo(shortest) == 0;
     }
 }

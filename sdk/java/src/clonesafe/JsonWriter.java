@@ -87,7 +87,8 @@ final class JsonWriter {
     }
 
     private static String formatKey(Object key) {
-        if (key == null || key instanceof Date || key.getClass().isArray()) {
+        // The text of a Date lacks its milliseconds, unlike that of its subclasses in java.sql.
+        if (key == null || key.getClass() == Date.class || key.getClass().isArray()) {
             String type = key == null ? "null" : key.getClass().getSimpleName();
             throw new IllegalArgumentException("a map key of type " + type + " has no JSON form; use a String");
         }

@@ -130,6 +130,11 @@ public final class SdkTest {
                 invokeHandler("::listTypes", "[-2147483648, 2147483648, 9223372036854775808, 1e2]"));
         String amounts = "[98765432109876.57,1.000000000000000001]";
         assertEquals(amounts, invokeHandler("::echoValue", amounts));
+        String longAmounts = "[90299516.19558831,89170815019.638824,0.397222764597278399]";
+        assertEquals(longAmounts, invokeHandler("::echoValue", longAmounts));
+        assertEquals("[\"Double\"]", invokeHandler("::listTypes", "[19.989999999999998]"));
+        byte[] dailyTotals = JsonWriter.encodeValue(Map.of(java.sql.Date.valueOf("2026-01-02"), 1250));
+        assertEquals("{\"2026-01-02\":1250}", new String(dailyTotals, StandardCharsets.UTF_8));
     }
 
     private static void testInvalidInput() {

@@ -24,6 +24,8 @@ class RoundedFloat(float):
 # A number with 15 digits or fewer survives as a float.
 _LONG_NUMBER = re.compile(rb"[0-9][0-9.]{16}")
 _MAX_CURRENCY_SCALE = 4
+# With a higher limit, many long amounts would equal a padded float by chance.
+_MAX_UNPADDED_DIGIT_COUNT = 12
 has_rounded_floats = False
 
 
@@ -34,12 +36,13 @@ def parse_payload(payload: bytes) -> Any:
 def _parse_float(text: str) -> float:
     global has_rounded_floats
     value = float(text)
-    digits = _get_digits(text)
-    if not math.isfinite(value) or digits == _get_digits(repr(value)):
+    digits, shortest_digits = _get_digits(text), _get_digits(repr(value))
+    if not math.isfinite(value) or digits == shortest_digits:
         return value
     # Some encoders write every float with more digits, as in 19.989999999999998.
     has_long_fraction = len(text.partition(".")[2]) > _MAX_CURRENCY_SCALE
-    if has_long_fraction and digits == _get_digits(f"{value:.{len(digits) - 1}e}"):
+    can_be_padded = has_long_fraction and len(shortest_digits) <= _MAX_UNPADDED_DIGIT_COUNT
+    if can_be_padded and digits == _get_digits(f"{value:.{len(digits) - 1}e}"):
         return value
     has_rounded_floats = True
     rounded = RoundedFloat(value)
