@@ -28,6 +28,7 @@ A *table* in memory has each page's version: its LSN, or a hash. A segment's *ma
 6. Commit log, multixact and visibility map pages have a hash instead of an LSN, and each write of one is synced.
    Subtransaction pages and temporary and unlogged tables have one too, without syncs, because a restart discards them. A zeroed page of `pg_subtrans` had made committed rows count as aborted.
 7. `pg_basebackup` and `pg_rewind` run under the guard too, so their result has maps from its first moment.
+8. A page of zeros has [its own version](../bugs/285-stale-page-replaces-zeros.md), which precedes every LSN. The entry 0 means that the version is unknown.
 
 ## What the first design got wrong
 

@@ -7,14 +7,14 @@ use std::fs::File;
 
 use crate::error::Result;
 use crate::map_contents::MapContents;
-use crate::page::{Versioning, get_lsn, is_acceptable};
+use crate::page::{get_lsn, is_acceptable};
 use crate::record::Record;
 use crate::segment::Segment;
 
 impl Segment {
     /// Returns the version of each page that the file had at its last sync, or 0.
     pub fn read_synced_versions(&self) -> Result<Vec<u64>> {
-        Ok(self.read_map()?.versions)
+        Ok(self.read_map()?.list_encoded_versions())
     }
 
     pub(crate) fn read_map(&self) -> Result<MapContents> {
@@ -65,7 +65,7 @@ impl Segment {
         let (mut lowest_lsn, is_present) = (None, self.region.read_inode()?.is_some());
         self.update_map(|map| {
             let is_new = |(index, version): &(usize, &u64)| {
-                **version != 0 && map.versions.get(*index) != Some(version)
+                get_lsn(**version) != 0 && map.versions.get(*index) != Some(version)
             };
             lowest_lsn = (versions.iter().enumerate().filter(is_new))
                 .map(|(_, lsn)| *lsn)
@@ -77,7 +77,7 @@ impl Segment {
                 has_unsynced_truncation: false,
             };
         })?;
-        Ok(lowest_lsn.filter(|_| self.versioning == Versioning::Lsn))
+        Ok(lowest_lsn)
     }
 
     /// Durably clears each entry that a write of pages with `versions` at `first_index` would contradict.

@@ -7,6 +7,9 @@ pub(crate) type Page = [u8; PAGE_BYTES];
 const HASH_FLAG: u64 = 1 << 63;
 /// The version of an initialized page without an LSN. A GiST build's pages have the LSN 1.
 pub(crate) const MINIMUM_VERSION: u64 = 1;
+/// The version of a relation's page that is all zeros or unused. As an entry, it precedes every LSN, whereas
+/// the entry 0 means that the page's version is unknown.
+pub(crate) const EMPTY_VERSION: u64 = HASH_FLAG;
 const HASH_PAGE_ID: u16 = 0xFF80;
 /// The initial values of the 32 lanes of PostgreSQL's page checksum.
 const CHECKSUM_SEEDS: [u32; 32] = [
@@ -29,7 +32,7 @@ impl Versioning {
     pub(crate) fn compute_version(self, page: &Page) -> u64 {
         match self {
             // A hash index writes an unused page at its new end before it flushes that WAL record.
-            Self::Lsn if is_unused_hash_page(page) || is_marked_as_new(page) => 0,
+            Self::Lsn if is_unused_hash_page(page) || is_marked_as_new(page) => EMPTY_VERSION,
             Self::Lsn => {
                 let lsn = read_page_lsn(page) & !HASH_FLAG;
                 (lsn.saturating_sub(2 * count_reserved_values(page))).max(MINIMUM_VERSION)
@@ -55,7 +58,7 @@ pub(crate) fn read_page_lsn(page: &Page) -> u64 {
 
 /// Returns whether a page with `version` satisfies `entry`.
 pub(crate) fn is_acceptable(entry: u64, version: u64) -> bool {
-    entry == 0 || entry == version || (version > entry && !is_hash(version))
+    matches!(entry, 0 | EMPTY_VERSION) || entry == version || get_lsn(version) > entry
 }
 
 pub(crate) fn satisfies_entry(page: &Page, entry: u64) -> bool {
@@ -67,19 +70,20 @@ pub(crate) fn satisfies_entry(page: &Page, entry: u64) -> bool {
     is_acceptable(entry, versioning.compute_version(page))
 }
 
-/// Returns the version of `page` if `entry` is a lower LSN.
+/// Returns the LSN of `page` if `entry` is a lower LSN or [`EMPTY_VERSION`].
 pub(crate) fn find_newer_lsn(page: &Page, entry: u64) -> Option<u64> {
-    let has_lsn = get_lsn(entry) > MINIMUM_VERSION;
-    (has_lsn.then(|| Versioning::Lsn.compute_version(page))).filter(|version| *version > entry)
+    let is_ordered = entry == EMPTY_VERSION || get_lsn(entry) > MINIMUM_VERSION;
+    (is_ordered.then(|| get_lsn(Versioning::Lsn.compute_version(page))))
+        .filter(|lsn| *lsn > get_lsn(entry).max(MINIMUM_VERSION))
 }
 
-/// Returns 0 if `version` is a hash.
+/// Returns 0 if `version` is a hash or [`EMPTY_VERSION`].
 pub(crate) fn get_lsn(version: u64) -> u64 {
-    if is_hash(version) { 0 } else { version }
+    if version < HASH_FLAG { version } else { 0 }
 }
 
 fn is_hash(version: u64) -> bool {
-    version & HASH_FLAG != 0
+    version > HASH_FLAG
 }
 
 /// FNV-1a over words.

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use crate::error::{Result, skip_missing};
 use crate::files::{WORD_BYTES, decode_words, encode_words, fill_buffer, open_file};
 use crate::map_contents::MapContents;
-use crate::page::{MINIMUM_VERSION, get_lsn};
+use crate::page::{EMPTY_VERSION, MINIMUM_VERSION, get_lsn};
 use crate::segment::Segment;
 
 impl Segment {
@@ -40,8 +40,8 @@ impl Segment {
         let mut lsns = decode_words(&lsn_bytes);
         for (version, lsn) in versions.iter_mut().zip(&mut lsns) {
             // An index build and the copy of a database write files that no checkpoint syncs.
-            reads_pages |=
-                (*version < *lsn && *lsn <= redo_lsn) || (*version == 0 && self.is_hashed());
+            reads_pages |= (get_lsn(*version) < *lsn && *lsn <= redo_lsn)
+                || (*version == 0 && self.is_hashed());
             *lsn = get_lsn(*version).max(*lsn);
             if get_lsn(*version) > redo_lsn {
                 *version = 0;
@@ -68,12 +68,33 @@ impl Segment {
                 self.region.write_versions(0, &versions)?;
                 self.store_versions(versions)?;
             }
+        } else {
+            self.record_empty_pages(versions, &lsns)?;
         }
         if !has_lsns || encode_words(&lsns) != lsn_bytes {
             lsn_file.write_all_at(&encode_words(&lsns), 0)?;
         }
         lsn_file.set_len(lsn_bytes.len() as u64)?;
         Ok(lsns.into_iter().max().filter(|lsn| *lsn > redo_lsn))
+    }
+
+    /// Reads each page that is 0 in both `versions` and `lsns`, and records the empty ones in the table. Replay
+    /// need not write such a page, so its version would stay unknown.
+    fn record_empty_pages(&self, mut versions: Vec<u64>, lsns: &[u64]) -> Result<()> {
+        let is_unknown = |index: &usize| versions[*index] == 0 && lsns[*index] == 0;
+        let indexes = Vec::from_iter((0..versions.len()).filter(is_unknown));
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let file = File::open(&self.data_path)?;
+        for run in indexes.chunk_by(|index, next_index| index + 1 == *next_index) {
+            self.visit_pages(&file, run[0]..run[0] + run.len(), &mut |index, version| {
+                if version == EMPTY_VERSION {
+                    versions[index] = version;
+                }
+            })?;
+        }
+        Ok(self.region.write_versions(0, &versions)?)
     }
 
     /// Fails if a page beyond the end of `map` is from before a synced truncation, which replay from

@@ -15,14 +15,25 @@ use crate::files::{WORD_BYTES, decode_words, encode_words, fill_buffer, measure_
 use crate::manifest::read_redo_lsn;
 use crate::map_contents::MapContents;
 use crate::page::{
-    MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, find_newer_lsn, get_lsn, has_valid_checksum,
-    is_acceptable, is_marked_as_new, satisfies_entry,
+    EMPTY_VERSION, MINIMUM_VERSION, PAGE_BYTES, Page, Versioning, find_newer_lsn, get_lsn,
+    has_valid_checksum, is_acceptable, is_marked_as_new, satisfies_entry,
 };
 use crate::table::Region;
 
 /// How often, and for how long, a read waits for the entry of a page that is being written.
 const MAX_WAIT_COUNT: u32 = 20;
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What reads a segment's pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reader {
+    /// The server, which reads no page that replay has yet to restore on disk.
+    BufferPool,
+    /// The server as the source of a base backup or a rewind, which bypasses the buffer pool.
+    CopySource,
+    /// Any program other than the server.
+    Agent,
+}
 
 /// A file of a relation, of the commit log or of the multixacts. It need not exist.
 #[derive(Clone, Debug)]
@@ -35,8 +46,9 @@ pub struct Segment {
     /// written. No check of a page uses it. Its lock is the segment's, which excludes truncations, syncs,
     /// and writes that do more than raise an LSN.
     pub lsn_path: PathBuf,
-    /// The path of `pg_control`, unless this process is the server.
-    pub(crate) control_path: Option<PathBuf>,
+    /// The path of `pg_control`.
+    pub(crate) control_path: PathBuf,
+    pub(crate) reader: Reader,
     pub(crate) versioning: Versioning,
     pub(crate) region: Region,
     /// Whether the file's contents end with the server's run, so that it needs no map.
@@ -92,15 +104,16 @@ impl Segment {
             let pages = bytes.unwrap_or_default().as_chunks().0.iter();
             let has_newer_page = (pages.clone().zip(&entries))
                 .any(|(page, entry)| find_newer_lsn(page, *entry).is_some());
-            let discarded_lsn = if has_newer_page {
-                self.read_discarded_lsn()?
+            let (removed_lsn, redo_lsn) = if has_newer_page {
+                self.read_removed_and_redo_lsns()?
             } else {
-                0
+                (0, 0)
             };
             let mismatch =
                 (indexes.clone().zip(pages.zip(&entries))).find(|(index, (page, entry))| {
-                    let is_discarded =
-                        find_newer_lsn(page, **entry).is_some_and(|lsn| lsn <= discarded_lsn);
+                    let is_discarded = find_newer_lsn(page, **entry).is_some_and(|lsn| {
+                        lsn <= removed_lsn && (lsn <= redo_lsn || !self.may_precede_replay(**entry))
+                    });
                     (is_discarded || !satisfies_entry(page, **entry))
                         && self.is_readable(page, *index)
                 });
@@ -127,33 +140,36 @@ impl Segment {
         }
     }
 
-    /// Returns the LSN up to which a page that is newer than its entry is from before a rewind. A page that a
-    /// crashed server has written is newer too. Replay restores it without a read, and before a checkpoint passes it.
-    fn read_discarded_lsn(&self) -> Result<u64> {
-        let removed_lsn = self.read_map()?.removed_lsn;
-        Ok(match &self.control_path {
-            Some(path) if removed_lsn > 0 => removed_lsn.min(read_redo_lsn(path)?),
-            _ => removed_lsn,
+    /// Returns the LSN up to which a page that is newer than its entry is from before a truncation or a rewind,
+    /// and the redo LSN. Both are 0 if the file has had neither.
+    fn read_removed_and_redo_lsns(&self) -> Result<(u64, u64)> {
+        Ok(match self.read_map()?.removed_lsn {
+            0 => (0, 0),
+            removed_lsn => (removed_lsn, read_redo_lsn(&self.control_path)?),
         })
+    }
+
+    /// Returns whether the reader accepts a page above the redo LSN that is newer than `entry`, because a crashed
+    /// server can have written it. Replay restores that page without a read, and before a checkpoint passes it.
+    fn may_precede_replay(&self, entry: u64) -> bool {
+        match self.reader {
+            Reader::BufferPool => false,
+            // The copy's own replay repeats a truncation above the redo LSN.
+            Reader::CopySource => entry == EMPTY_VERSION,
+            Reader::Agent => true,
+        }
     }
 
     /// Writes `bytes` to `file` at `offset`. A page that it covers only in part gets no version.
     pub(crate) fn write_pages(&self, file: &File, bytes: &[u8], offset: usize) -> Result<()> {
         let lsn_file = self.open_lsn_file()?;
         let indexes = offset / PAGE_BYTES..(offset + bytes.len()).div_ceil(PAGE_BYTES);
-        // An unlogged page changes without a new LSN. An index gets its first pages before its init fork.
         let is_unlogged = self.is_unlogged();
         let compute_version = |index: usize| {
             let page = bytes
                 .get((index * PAGE_BYTES).checked_sub(offset)?..)?
                 .first_chunk()?;
-            let version = self.versioning.compute_version(page);
-            Some(
-                match version == MINIMUM_VERSION || (is_unlogged && get_lsn(version) != 0) {
-                    true => Versioning::Hash.compute_version(page),
-                    false => version,
-                },
-            )
+            Some(self.compute_entry(page, is_unlogged))
         };
         let versions = Vec::from_iter(
             indexes
@@ -165,7 +181,9 @@ impl Segment {
             .rposition(|(entry, version)| !is_acceptable(*entry, *version));
         // Until the count is raised, such a page looks like one that a truncation has removed.
         let appends_initialized_page = entries.last() == Some(&0)
-            && versions.iter().any(|version| *version != 0)
+            && versions
+                .iter()
+                .any(|version| !matches!(*version, 0 | EMPTY_VERSION))
             && indexes.end > self.region.read_page_count()?;
         if self.is_hashed() || last_conflict.is_some() || appends_initialized_page {
             lsn_file.lock()?;
@@ -183,6 +201,23 @@ impl Segment {
             self.sync_pages(file)?;
         }
         Ok(())
+    }
+
+    /// Returns the table's entry for `page` after its write.
+    fn compute_entry(&self, page: &Page, is_unlogged: bool) -> u64 {
+        let version = self.versioning.compute_version(page);
+        let needs_hash = match version {
+            // An index gets its first pages before its init fork.
+            MINIMUM_VERSION => true,
+            // No map records an unlogged file's truncations. A rewind can still remove its init fork.
+            EMPTY_VERSION => is_unlogged && !self.is_staged,
+            // An unlogged page changes without a new LSN.
+            _ => is_unlogged && !self.is_hashed(),
+        };
+        match needs_hash {
+            true => Versioning::Hash.compute_version(page),
+            false => version,
+        }
     }
 
     /// Records `pages` of a staged file.
@@ -218,7 +253,10 @@ impl Segment {
     ) -> io::Result<()> {
         // A segment with pages needs its lock.
         self.open_lsn_file()?;
+        let new_indexes = measure_file(&self.data_path)?.div_ceil(PAGE_BYTES)..size / PAGE_BYTES;
         extend()?;
+        let entry = self.compute_entry(&[0; PAGE_BYTES], self.is_unlogged());
+        (self.region).write_versions(new_indexes.start, &vec![entry; new_indexes.len()])?;
         self.region.raise_page_count(size / PAGE_BYTES)
     }
 

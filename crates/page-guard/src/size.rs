@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use crate::error::{GuardError, Result, is_unreadable, skip_missing};
 use crate::files::{convert_length, fill_buffer, measure_file};
 use crate::layout::parse_relation_path;
-use crate::page::{MINIMUM_VERSION, PAGE_BYTES, Versioning};
+use crate::page::{MINIMUM_VERSION, PAGE_BYTES, Versioning, get_lsn};
 use crate::segment::Segment;
 
 impl Segment {
@@ -50,8 +50,8 @@ impl Segment {
                 Ok(PAGE_BYTES) => {}
                 Ok(_) => break,
             }
-            let version = Versioning::Lsn.compute_version(&page);
-            if lsns.contains(&version) && self.is_readable(&page, index) {
+            let lsn = get_lsn(Versioning::Lsn.compute_version(&page));
+            if lsns.contains(&lsn) && self.is_readable(&page, index) {
                 return Ok(Some(index));
             }
         }

@@ -15,7 +15,7 @@ use crate::layout::{
     is_guarded_directory, is_volatile_file,
 };
 use crate::page::Versioning;
-use crate::segment::Segment;
+use crate::segment::{Reader, Segment};
 use crate::table::{Region, hash_path, list_paths};
 
 const DATA_VARIABLE: &str = "CLONESAFE_GUARD_DATA_DIRECTORY";
@@ -105,7 +105,11 @@ impl Store {
             data_path: self.data_directory.join(path),
             map_path: self.locate_own_file("", path),
             lsn_path: self.locate_own_file(LSN_DIRECTORY, path),
-            control_path: (!self.is_server).then(|| self.data_directory.join(CONTROL_FILE)),
+            control_path: self.data_directory.join(CONTROL_FILE),
+            reader: match self.is_server {
+                true => Reader::BufferPool,
+                false => Reader::Agent,
+            },
             versioning,
             region: Region::new(self.table.clone(), path),
             is_volatile: is_volatile_file(path),

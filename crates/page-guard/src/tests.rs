@@ -9,8 +9,10 @@ use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
 
 use crate::error::Result;
+use crate::files::{decode_words, encode_words};
 use crate::layout::CONTROL_FILE;
 use crate::page::Page;
+use crate::segment::Reader;
 use crate::{GuardError, MAP_SUBDIRECTORIES, PAGE_BYTES, Segment, Store};
 
 const TABLE_PATH: &str = "base/5/16384";
@@ -85,6 +87,19 @@ impl Fixture {
             .segment
             .truncate_file(size, || self.file.set_len(size as u64)))
         .unwrap();
+    }
+
+    /// Extends the file with zeros up to `page_count` pages, as `posix_fallocate` does.
+    fn allocate_pages(&self, page_count: usize) {
+        let size = page_count * PAGE_BYTES;
+        let extend = || self.file.set_len(size as u64);
+        self.segment.extend_file(size, extend).unwrap();
+    }
+
+    fn read_all_pages_as(&self, reader: Reader) -> Result<usize> {
+        let mut segment = self.segment.clone();
+        segment.reader = reader;
+        segment.read_pages(&self.file, &mut vec![0; 8 * PAGE_BYTES], 0)
     }
 
     fn sync_file(&self) {
@@ -239,6 +254,162 @@ fn unsynced_truncation_and_later_pages_are_no_damage() {
     fixture.segment.check_size().unwrap();
     fixture.write_control_file(40);
     fixture.restart_server(40, false).unwrap();
+}
+
+/// Returns a segment whose page 1 had the LSN 16, was removed by a synced truncation, and is below the redo LSN 24.
+fn create_truncated_fixture() -> Fixture {
+    let fixture = Fixture::new(TABLE_PATH, &[8, 16]);
+    fixture.truncate_file(1);
+    fixture.sync_file();
+    fixture.write_control_file(24);
+    fixture
+}
+
+#[test]
+fn removed_page_in_place_of_zeros_is_damage_before_and_after_a_restart() {
+    let extend_functions: [fn(&mut Fixture); 3] = [
+        |fixture| fixture.write_page(1, 0),
+        |fixture| fixture.allocate_pages(2),
+        // The map lacks the page at the next start.
+        |fixture| {
+            fixture.allocate_pages(2);
+            fixture.restart_server(24, false).unwrap();
+        },
+    ];
+    for extend_file in extend_functions {
+        let mut fixture = create_truncated_fixture();
+        extend_file(&mut fixture);
+        fixture.sync_file();
+        fixture.read_all_pages().unwrap();
+        fixture.damage_page(1, 16);
+        assert_damage(fixture.read_all_pages(), "page 1 of");
+        assert_damage(fixture.restart_server(24, true), "page 1 of");
+        fixture.restart_server(24, false).unwrap();
+        assert_damage(fixture.read_all_pages_as(Reader::CopySource), "page 1 of");
+    }
+}
+
+#[test]
+fn server_reads_no_removed_page_in_place_of_zeros_before_the_next_checkpoint() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8]);
+    fixture.write_page(1, 16);
+    fixture.truncate_file(1);
+    fixture.write_page(1, 0);
+    fixture.damage_page(1, 16);
+    assert_damage(fixture.read_all_pages_as(Reader::BufferPool), "page 1 of");
+    // Replay repeats the truncation.
+    fixture.restart_server(8, true).unwrap();
+}
+
+#[test]
+fn removed_page_in_place_of_zeros_is_damage_in_an_unlogged_or_hashed_file() {
+    for path in [TABLE_PATH, "base/5/t3_16385", "base/5/16385_vm"] {
+        for is_allocated in [false, true] {
+            let fixture = Fixture::new(path, &[]);
+            fs::write(fixture.segment.data_path.with_file_name("16384_init"), "").unwrap();
+            fixture.write_page(0, 1);
+            fixture.truncate_file(0);
+            match is_allocated {
+                true => fixture.allocate_pages(1),
+                false => fixture.write_page(0, 0),
+            }
+            fixture.read_all_pages().unwrap();
+            fixture.damage_page(0, 1);
+            assert_damage(fixture.read_all_pages(), "page 0 of");
+            fixture.write_page(0, 16);
+            fixture.read_all_pages().unwrap();
+        }
+    }
+}
+
+#[test]
+fn page_from_before_a_rewind_in_place_of_zeros_is_damage() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[32]);
+    fixture.segment.is_staged = true;
+    fixture.write_page(0, 0);
+    fixture.segment.complete_staged_map().unwrap();
+    fixture.write_control_file(24);
+    fixture.damage_page(0, 32);
+    fixture.restart_server(24, true).unwrap();
+    assert_damage(fixture.read_all_pages_as(Reader::BufferPool), "page 0 of");
+    fixture.write_control_file(40);
+    assert_damage(fixture.restart_server(40, true), "page 0 of");
+}
+
+#[test]
+fn zeros_are_no_damage_after_a_rewind_that_removes_the_init_fork() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[]);
+    let fork_path = fixture.segment.data_path.with_file_name("16384_init");
+    fs::write(&fork_path, "").unwrap();
+    fixture.segment.is_staged = true;
+    fixture.write_page(0, 0);
+    fs::remove_file(fork_path).unwrap();
+    fixture.segment.complete_staged_map().unwrap();
+    fixture.restart_server(8, true).unwrap();
+}
+
+#[test]
+fn page_that_a_crashed_server_wrote_over_zeros_is_no_damage() {
+    for reads_pages in [false, true] {
+        let mut fixture = Fixture::new(TABLE_PATH, &[8, 0]);
+        fixture.write_page(1, 16);
+        fixture.write_page(2, 24);
+        fixture.truncate_file(2);
+        for _ in 0..2 {
+            fixture.restart_server(8, reads_pages).unwrap();
+            // Replay restores page 1 in the buffer pool, and writes it later.
+            fixture.read_all_pages_as(Reader::Agent).unwrap();
+            fixture.read_all_pages_as(Reader::CopySource).unwrap();
+        }
+        fixture.write_page(1, 16);
+        fixture.read_all_pages_as(Reader::BufferPool).unwrap();
+    }
+}
+
+#[test]
+fn page_whose_replacement_by_zeros_a_power_loss_has_undone_is_no_damage() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8, 0, 16]);
+    fixture.truncate_file(2);
+    fixture.sync_file();
+    fixture.write_control_file(24);
+    // A hash index frees an overflow page.
+    fixture.write_page(0, 0);
+    fixture.damage_page(0, 8);
+    for reads_pages in [false, true] {
+        fixture.restart_server(24, reads_pages).unwrap();
+        fixture.read_all_pages_as(Reader::BufferPool).unwrap();
+    }
+}
+
+#[test]
+fn page_with_an_unknown_version_is_no_damage_beside_a_page_of_zeros() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[16, 0, 24]);
+    fixture.restart_server(8, false).unwrap();
+    // Page 0 is above the redo LSN, and is not restored yet.
+    fixture.truncate_file(2);
+    fixture.sync_file();
+    fixture.restart_server(8, false).unwrap();
+    fixture.read_all_pages_as(Reader::BufferPool).unwrap();
+    fixture.write_control_file(32);
+    fixture.restart_server(32, true).unwrap();
+}
+
+#[test]
+fn page_of_zeros_has_the_word_of_release_0_3_0_and_is_guarded_after_an_upgrade() {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8, 0, 16]);
+    let (generation, contents) = fixture.segment.get_map().read_contents().unwrap();
+    assert_eq!(decode_words(&contents), [8, 0, 16]);
+    // That release writes no trailer.
+    let record = fixture.segment.get_map();
+    (record.replace_contents(generation + 1, &encode_words(&[8, 0, 16]))).unwrap();
+    fixture.restart_server(8, false).unwrap();
+    fixture.truncate_file(2);
+    fixture.write_page(2, 0);
+    fixture.sync_file();
+    fixture.write_control_file(24);
+    fixture.restart_server(24, true).unwrap();
+    fixture.damage_page(2, 16);
+    assert_damage(fixture.restart_server(24, true), "page 2 of");
 }
 
 #[test]
@@ -404,6 +575,10 @@ enum Operation {
     },
     /// Like an index build, it appends a page that no checkpoint syncs.
     AppendUnregistered,
+    /// Appends a page of zeros, with `posix_fallocate` if `is_allocated`.
+    AppendZeros {
+        is_allocated: bool,
+    },
     Truncate {
         page_count: usize,
     },
@@ -429,6 +604,13 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
+fn generate_operation_with_zeros() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        3 => generate_operation(),
+        1 => any::<bool>().prop_map(|is_allocated| Operation::AppendZeros { is_allocated }),
+    ]
+}
+
 /// Takes the size, and then each block, from the one of `versions` that the next of `bits` selects.
 fn mix_versions(versions: [&[u8]; 2], block_bytes: usize, bits: u16) -> Vec<u8> {
     let select_version = |index: usize| versions[usize::from(bits >> (index % 16) & 1)];
@@ -441,58 +623,99 @@ fn mix_versions(versions: [&[u8]; 2], block_bytes: usize, bits: u16) -> Vec<u8> 
     bytes
 }
 
+/// Panics if a read or a restart reports damage.
+fn run_operations(operations: Vec<Operation>) {
+    let mut fixture = Fixture::new(TABLE_PATH, &[8]);
+    let Segment {
+        data_path,
+        lsn_path,
+        map_path,
+        ..
+    } = fixture.segment.clone();
+    let read_file = |path| fs::read(path).unwrap_or_default();
+    let (mut synced_data, mut synced_map, synced_lsns) = (
+        read_file(&data_path),
+        read_file(&map_path),
+        read_file(&lsn_path),
+    );
+    let (mut redo_lsn, mut is_registered) = (8, false);
+    for (lsn, operation) in (16..).step_by(8).zip(operations) {
+        let old_count = fixture.segment.count_pages().unwrap();
+        match operation {
+            Operation::Write { index } => {
+                fixture.write_page(index, lsn);
+                is_registered = true;
+            }
+            Operation::AppendUnregistered => fixture.write_page(old_count, lsn),
+            Operation::AppendZeros { is_allocated } => {
+                match is_allocated {
+                    true => fixture.allocate_pages(old_count + 1),
+                    false => fixture.write_page(old_count, 0),
+                }
+                is_registered = true;
+            }
+            Operation::Truncate { page_count } if page_count < old_count => {
+                let (size, old_map) = (page_count * PAGE_BYTES, read_file(&map_path));
+                fixture
+                    .segment
+                    .truncate_file(size, || fixture.file.set_len(size as u64))
+                    .unwrap();
+                if read_file(&map_path) != old_map {
+                    synced_map = read_file(&map_path);
+                }
+                is_registered = true;
+            }
+            Operation::Truncate { .. } => {}
+            Operation::Checkpoint { is_completed } => {
+                if std::mem::take(&mut is_registered) {
+                    fixture.sync_file();
+                    synced_data = read_file(&data_path);
+                }
+                if is_completed {
+                    fixture.write_control_file(lsn);
+                    (redo_lsn, synced_map) = (lsn, read_file(&map_path));
+                }
+            }
+            Operation::LosePower {
+                segment_bits,
+                lsn_bits,
+                reverts_map,
+            } => {
+                synced_data = mix_versions(
+                    [&synced_data, &read_file(&data_path)],
+                    PAGE_BYTES,
+                    segment_bits,
+                );
+                fs::write(&data_path, &synced_data).unwrap();
+                fs::write(
+                    &lsn_path,
+                    mix_versions([&synced_lsns, &read_file(&lsn_path)], 8, lsn_bits),
+                )
+                .unwrap();
+                if !reverts_map {
+                    synced_map = read_file(&map_path);
+                }
+                match synced_map.is_empty() {
+                    true => drop(fs::remove_file(&map_path)),
+                    false => fs::write(&map_path, &synced_map).unwrap(),
+                }
+                fixture.restart_server(redo_lsn, false).unwrap();
+            }
+        }
+        fixture.read_all_pages().unwrap();
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     #[test]
     fn power_loss_is_no_damage(operations in prop::collection::vec(generate_operation(), 0..24)) {
-        let mut fixture = Fixture::new(TABLE_PATH, &[8]);
-        let Segment { data_path, lsn_path, map_path, .. } = fixture.segment.clone();
-        let read_file = |path| fs::read(path).unwrap_or_default();
-        let (mut synced_data, mut synced_map, synced_lsns) = (read_file(&data_path), read_file(&map_path), read_file(&lsn_path));
-        let (mut redo_lsn, mut is_registered) = (8, false);
-        for (lsn, operation) in (16..).step_by(8).zip(operations) {
-            let old_count = fixture.segment.count_pages().unwrap();
-            match operation {
-                Operation::Write { index } => {
-                    fixture.write_page(index, lsn);
-                    is_registered = true;
-                }
-                Operation::AppendUnregistered => fixture.write_page(old_count, lsn),
-                Operation::Truncate { page_count } if page_count < old_count => {
-                    let (size, old_map) = (page_count * PAGE_BYTES, read_file(&map_path));
-                    fixture.segment.truncate_file(size, || fixture.file.set_len(size as u64)).unwrap();
-                    if read_file(&map_path) != old_map {
-                        synced_map = read_file(&map_path);
-                    }
-                    is_registered = true;
-                }
-                Operation::Truncate { .. } => {}
-                Operation::Checkpoint { is_completed } => {
-                    if std::mem::take(&mut is_registered) {
-                        fixture.sync_file();
-                        synced_data = read_file(&data_path);
-                    }
-                    if is_completed {
-                        fixture.write_control_file(lsn);
-                        (redo_lsn, synced_map) = (lsn, read_file(&map_path));
-                    }
-                }
-                Operation::LosePower { segment_bits, lsn_bits, reverts_map } => {
-                    synced_data = mix_versions([&synced_data, &read_file(&data_path)], PAGE_BYTES, segment_bits);
-                    fs::write(&data_path, &synced_data).unwrap();
-                    fs::write(&lsn_path, mix_versions([&synced_lsns, &read_file(&lsn_path)], 8, lsn_bits)).unwrap();
-                    if !reverts_map {
-                        synced_map = read_file(&map_path);
-                    }
-                    match synced_map.is_empty() {
-                        true => drop(fs::remove_file(&map_path)),
-                        false => fs::write(&map_path, &synced_map).unwrap(),
-                    }
-                    fixture.restart_server(redo_lsn, false).unwrap();
-                }
-            }
-            fixture.read_all_pages().unwrap();
-        }
+        run_operations(operations);
+    }
+
+    #[test]
+    fn power_loss_with_pages_of_zeros_is_no_damage(operations in prop::collection::vec(generate_operation_with_zeros(), 0..32)) {
+        run_operations(operations);
     }
 }

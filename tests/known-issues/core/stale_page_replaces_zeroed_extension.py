@@ -9,7 +9,7 @@ running primary loses the write of one such page, which keeps its contents from 
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, SetupError, log_message, poll_until, run_scenario
+from harness import IS_CONTROL, SetupError, log_message, poll_until, run_scenario, wait_until
 
 PAGE_BYTES = 8192
 PAID_COUNT = 30_000
@@ -48,19 +48,25 @@ def run_test(cluster):
             break
     else:
         raise SetupError(f"no page of zeros after {MAX_ROUND_COUNT} rounds of concurrent inserts")
+    # Other data evicts the table from the shared buffers.
+    run_sql("CREATE TABLE history WITH (fillfactor = 10) AS SELECT repeat('x', 700) FROM generate_series(1, 12000)")
+    cluster.run_sql(primary_index, "SELECT pg_prewarm('history') FROM generate_series(1, 8)", check=False)
     if not IS_CONTROL:
         log_message(f"reverting page {offset // PAGE_BYTES} on the primary {primary_index}")
         with open(path, "r+b") as file:
             file.seek(offset)
             file.write(old_contents[offset : offset + PAGE_BYTES])
-    # Other data evicts the table from the shared buffers.
-    run_sql("CREATE TABLE history WITH (fillfactor = 10) AS SELECT repeat('x', 700) FROM generate_series(1, 12000)")
-    cluster.run_sql(primary_index, "SELECT pg_prewarm('history') FROM generate_series(1, 8)", check=False)
     query = f"SELECT count(*) FROM pending_payouts WHERE payout_id <= {PAID_COUNT}"
-    row_count = cluster.run_sql(primary_index, query, check=False)
+
+    def count_rows_on_primary():
+        index = cluster.find_primary()
+        return index is not None and cluster.run_sql(index, query, check=False)
+
+    # A server that finds the page stops, and the next primary must not return its rows either.
+    row_count = cluster.run_sql(primary_index, query, check=False) or wait_until("a primary", count_rows_on_primary, 120)
     log_message(cluster.get_status_lines())
-    has_bug = row_count not in ("", "0")
-    return has_bug, f"{'BUG' if has_bug else 'correct'}: the primary returns {row_count or 'no'} deleted rows"
+    has_bug = row_count != "0"
+    return has_bug, f"{'BUG' if has_bug else 'correct'}: the primary returns {row_count} deleted rows"
 
 
 run_scenario(run_test)

@@ -24,20 +24,25 @@ pub(super) fn clear_invalid_lsns(segment: &Segment, bytes: &mut [u8], offset: us
     }
 }
 
-/// Returns the LSN that insertion or replay has reached, if this process is a WAL sender.
-fn read_wal_end() -> Option<u64> {
-    type GetInsertLsn = unsafe extern "C" fn() -> u64;
-    type GetReplayLsn = unsafe extern "C" fn(*mut u32) -> u64;
+pub(super) fn is_wal_sender() -> bool {
     thread_local! {
         /// Every read of every backend needs it, so it is resolved once.
         static SENDER_FLAG: Option<*mut c_void> = find_symbol(c"am_walsender");
     }
+    // SAFETY: The server exports this symbol with this type in each supported version.
+    SENDER_FLAG.with(|address| address.is_some_and(|address| unsafe { *address.cast::<bool>() }))
+}
+
+/// Returns the LSN that insertion or replay has reached, if this process is a WAL sender.
+fn read_wal_end() -> Option<u64> {
+    type GetInsertLsn = unsafe extern "C" fn() -> u64;
+    type GetReplayLsn = unsafe extern "C" fn(*mut u32) -> u64;
+    if !is_wal_sender() {
+        return None;
+    }
     // SAFETY: The server exports these symbols with these types in each supported version, and a WAL sender
     // that reads a page is attached to the shared memory that has the LSNs.
     unsafe {
-        if !*SENDER_FLAG.with(|address| *address)?.cast::<bool>() {
-            return None;
-        }
         let get_insert_lsn =
             transmute::<*mut c_void, GetInsertLsn>(find_symbol(c"GetXLogInsertRecPtr")?);
         let get_replay_lsn =

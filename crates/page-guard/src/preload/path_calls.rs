@@ -5,11 +5,13 @@ use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::ptr::{NonNull, null_mut};
 
+use super::base_backup::is_wal_sender;
 use super::descriptors::set_descriptor;
 use super::temporary_files::{find_file_key, open_temporary_file, remove_temporary_file};
 use super::wal::register_file;
 use super::{check_result, locate_segment, make_path_relative, run_guarded};
 use crate::layout::is_guarded_directory;
+use crate::segment::Reader;
 
 const O_CREAT: c_int = 0o100;
 const O_TRUNC: c_int = 0o1000;
@@ -19,7 +21,7 @@ replace_function!([open, open64](path: *const c_char, flags: c_int, mode: c_uint
     if let Some(key) = find_file_key(path) {
         return open_temporary_file(key, flags & O_TRUNC != 0, || original(path, flags, mode));
     }
-    let Some(segment) = locate_segment(path) else {
+    let Some(mut segment) = locate_segment(path) else {
         return register_file(path, original(path, flags, mode));
     };
     run_guarded(-1, |_| {
@@ -33,6 +35,9 @@ replace_function!([open, open64](path: *const c_char, flags: c_int, mode: c_uint
         if flags & O_CREAT != 0 && let Err(cause) = segment.record_presence() {
             drop(OwnedFd::from_raw_fd(number));
             return Err(cause.into());
+        }
+        if is_wal_sender() {
+            segment.reader = Reader::CopySource;
         }
         set_descriptor(number, Some(segment));
         Ok(number)

@@ -7,6 +7,7 @@ use std::{io, slice};
 
 use super::descriptors::{Descriptor, find_descriptor, set_descriptor};
 use super::{check_result, locate_segment, run_guarded};
+use crate::segment::Reader;
 
 const SEEK_CUR: c_int = 1;
 
@@ -17,12 +18,15 @@ unsafe extern "C" {
 }
 
 replace_function!([fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut c_void, |original| {
-    let Some(segment) = locate_segment(path) else {
+    let Some(mut segment) = locate_segment(path) else {
         return original(path, mode);
     };
-    run_guarded(null_mut(), |_| {
+    run_guarded(null_mut(), |guard| {
         segment.check_size()?;
         let stream = NonNull::new(original(path, mode)).ok_or_else(io::Error::last_os_error)?;
+        if guard.store.is_server {
+            segment.reader = Reader::CopySource;
+        }
         set_descriptor(fileno(stream.as_ptr()), Some(segment));
         Ok(stream.as_ptr())
     })
