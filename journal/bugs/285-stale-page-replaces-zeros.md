@@ -25,7 +25,8 @@ Not covered:
 
 ## Tests
 
-`stale_page_replaces_no_page_of_zeros` in `tests/system/known_issue_scripts.rs`, and the page guard's unit tests with `zeros` in their names.
+The page guard's unit tests with `zeros` in their names. `tests/known-issues/core/stale_page_replaces_zeroed_extension.py` shows the fix on a cluster. It is not in CI, because its setup
+needs contention for PostgreSQL's extension lock, which it cannot force.
 
 ## Cost
 
