@@ -9,7 +9,7 @@
 | 16 of 1,467 calls committed twice after a long outage of their source. | Only the request ID stopped a second copy, and it had expired. | The receipt stays while the source has the row. | `call_that_stays_in_its_outbox_beyond_the_retention_period_commits_once` |
 
 **Not covered.** A backup that is older than the retention period, and rows that nodes of release 0.3.0 have staged or forwarded.
-A retry that stages as many calls to one function in another order, with default IDs. A lost call that becomes due before its repeat has been compared.
+A lost call that becomes due before its repeat has been compared.
 
 **Cost.** A message to another cell takes one more replicated read in its target. Its payload stays in its source for the retention period, and its target stores a row of about 200 bytes.
 

@@ -4,6 +4,11 @@
 
 **Cause.** The first execution's call is the one in force, but its source has lost the row that it would send again. The repeated call's dead letter is never compared again.
 
-**Open.** The dead letter has the payload, and a redrive by its ID pays it. No automatic rule was built: a missing receipt can also have expired after the payment, so the comparison needs both cells' retention clocks.
+**Fix.** The dead letter's cell adopts the lost call: it stores a forwarded row with that call's IDs, the tick of its receipt and the dead letter's payload. The existing recovery sends it again, suspended.
+A staged cancellation or a redrive of the dead letter deletes that row. Making the dead letter pending was rejected: a cancellation of the first ID would miss it.
 
-**Test.** `known_issue_second_cell_restore_loses_payouts`
+**Not covered.** A dead letter that may repeat any of several calls stays one, for the operator. A cancellation of the dead letter's ID stops an adopted call only once it has left its outbox.
+
+**Tests.** `second_restore_loses_no_call_whose_repeat_is_a_dead_letter` in `messages::cells`, and the script `second_cell_restore_loses_payouts`.
+
+**Cost.** One more transaction and a copy of the payload for each such dead letter, for the retention period.

@@ -39,10 +39,12 @@ and the receipt only after it. So neither an outage nor a clock decides whether 
 |---|---|
 | The source still has the row after the request ID has expired | The receipt stops it. |
 | The target is restored | Rows without a receipt return to the outbox. Their functions are suspended first, because the lost history may have paid or cancelled them. A row whose receipt can have expired does not return: the first version paid those again after a restore of both cells. `messages resume` finishes this search before it resumes. |
-| The source is restored, and a request executes again | For one retention period, each call is compared with the other cells' receipts by its staging request, its function and its index among the calls to that function. If the number of those calls differs, every index matches. A staging request that was itself a call counts by its own source, because its ID differs too, and passes the duty to compare on to its calls in any cell. A match that its restored source does not know is from the lost execution, so the new call is a dead letter, unless its request ID is a duplicate anyway. |
+| The source is restored, and a request executes again | For one retention period, each call is compared with the other cells' receipts by its *path*: the first request, and for each step of the chain the function and digests of the sibling calls. Equal sets of request IDs or payloads identify a call in any order, and otherwise every sibling matches. A call passes the duty to compare on to its calls in any cell. A match that its restored source does not know is from the lost execution, so the new call is a dead letter, unless its request ID is a duplicate anyway. |
+| The lost call's cell is restored too | The dead letter's cell has *adopted* the lost call: it has a forwarded row with that call's IDs and the dead letter's payload, which returns to the outbox like any other. |
 | A handler cancels the repeated call | The dead letter and the lost call name each other. The cancellation stays in its outbox until both are cancelled, and the lost call's delivery searches the outboxes for it. A suspended call is compared too, or the link would wait for `messages resume`. |
 
 A default request ID that derives from the staging request's was rejected: it needs a new deploy of every function, and drops a call when an expired request ID is used again.
+Keyed digests in a path were rejected, because cells share no key. A path is encrypted instead, since a payload's digest can reveal a card number.
 Replacing the lost call with the repeated one was rejected: a cancellation of the first ID, which a client can hold too, would miss.
 A dead letter for each row that is older than the retention period was rejected too, because a redrive of a delivered call would pay twice.
 

@@ -1,6 +1,7 @@
 //! The rows that a commit appends to `clonesafe.outbox`.
 
 use clonesafe_database::{Parameters, parameters};
+use clonesafe_protocol::call_paths::{CallStep, compute_call_steps};
 use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::messages::{
     FUNCTION_CALLER_PREFIX, generate_message_id, is_within_staging_limits,
@@ -34,7 +35,7 @@ pub(crate) fn encode_outbox_rows(
     if !is_within_staging_limits(messages) {
         return Err("the staged messages exceed their limits");
     }
-    let encode_row = |message: &StagedMessage| {
+    let encode_row = |(message, step): (&StagedMessage, Option<CallStep>)| {
         message.check_fields()?;
         let (function_name, request_id) = (&message.function_name, &message.request_id);
         let encrypted_payload = keys.encrypt_payload(function_name, request_id, &message.payload);
@@ -46,9 +47,16 @@ pub(crate) fn encode_outbox_rows(
             "request_id": request_id,
             "delay_s": message.delay_s,
             "caller": format!("{FUNCTION_CALLER_PREFIX}{source_name}"),
-            "encrypted_payload": format!("\\x{}", hex::encode(encrypted_payload)),
+            "encrypted_payload": encode_bytea(&encrypted_payload),
+            "source_index": step.and_then(|step| step.digests).map(|digests| digests.payload_rank),
+            "encrypted_step": step.map(|step| encode_bytea(&keys.encrypt_path(&step))),
         });
         Ok(row.to_string())
     };
-    messages.iter().map(encode_row).collect()
+    let steps = compute_call_steps(messages);
+    messages.iter().zip(steps).map(encode_row).collect()
+}
+
+fn encode_bytea(bytes: &[u8]) -> String {
+    format!("\\x{}", hex::encode(bytes))
 }

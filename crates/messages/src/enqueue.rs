@@ -1,5 +1,6 @@
 //! Stores a message, unless its request ID is stored or committed.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use clonesafe_database::{Database, DatabaseError, Mutation, Parameters, Row, parameters};
@@ -246,11 +247,12 @@ impl StoredRow {
 
 pub(crate) async fn insert_rows(
     database: Database,
+    keys: Arc<KeyRing>,
     procedure: String,
     rows: Vec<NewRow>,
 ) -> Result<Vec<Option<StoredRow>>, DatabaseError> {
     let get_message_id = |row: &NewRow| row.key.attempt_id.cast_signed();
-    let source_parameters = build_source_parameters(&rows, |row| &row.staging.source);
+    let source_parameters = build_source_parameters(&keys, &rows, |row| &row.staging.source);
     let dead_letter_causes = collect_column(&rows, |row| row.staging.dead_letter_cause);
     let restore_flags = collect_column(&rows, |row| row.staging.is_after_restore);
     let mut parameters: Parameters = parameters![

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, parameters};
-use clonesafe_protocol::keys::KeyError;
+use clonesafe_protocol::call_paths::{CallPath, CallStep};
+use clonesafe_protocol::keys::{KeyError, KeyRing};
 use clonesafe_protocol::rpc::RequestKey;
 use itertools::izip;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::enqueue::Staging;
 use crate::receipts::{ForwardedRow, Source, convert_cell_index};
 use crate::relay::ErrorLog;
-use crate::repeated_calls::Comparison;
+use crate::repeated_calls::{Comparison, adopt_lost_call};
 use crate::store::{CALL_TIMEOUT, MAX_READ_BYTES, Store, build_key_parameters, collect_column};
 use crate::{Admission, Message, MessageError, Messages};
 
@@ -41,11 +42,36 @@ struct OutboxRow {
     is_cancelled: bool,
     delay_s: u32,
     encrypted_payload: Vec<u8>,
+    /// It has its paths only after [`Self::decrypt_paths`].
     source: Source,
+    encrypted_source_path: Option<Vec<u8>>,
+    encrypted_step: Option<Vec<u8>>,
     /// A request of a restored cell has staged it, or a call from which it descends.
     is_after_restore: bool,
     /// It was claimed only for [`Messages::compare_call`].
     is_suspended: bool,
+}
+
+impl OutboxRow {
+    fn decrypt_paths(&mut self, keys: &KeyRing) -> Result<(), KeyError> {
+        let source = &mut self.source;
+        let (Some(parent_id), Some(index), Some(count)) =
+            (&source.request_id, source.index, source.count)
+        else {
+            return Ok(());
+        };
+        source.parent_path = (keys.decrypt_path(self.encrypted_source_path.as_deref())?)
+            .unwrap_or_else(|| CallPath::create_root(&self.key.caller, parent_id));
+        let released_step = (count > 1).then_some(CallStep {
+            index: index.cast_unsigned(),
+            sibling_count: count.cast_unsigned(),
+            digests: None,
+        });
+        source.step = (keys.decrypt_path(self.encrypted_step.as_deref())?).or(released_step);
+        source.path =
+            Some((source.parent_path.clone()).append_call(&self.key.function_name, source.step));
+        Ok(())
+    }
 }
 
 impl Messages {
@@ -94,11 +120,14 @@ impl Messages {
         mut row: OutboxRow,
     ) -> Result<(), MessageError> {
         let source = self.open_store(source_index).await?;
+        row.decrypt_paths(&source.keys.get_ring())?;
         let outbox_key = (row.outbox_id, row.key.attempt_id.cast_signed());
         let target_index = self.gateway.find_cell_index(&row.key).await?;
         let target = self.open_store(target_index).await?;
         let comparison = match row.is_call && row.is_after_restore {
-            true => (self.compare_call(source_index, &row.key, &row.source)).await?,
+            true => {
+                (self.compare_call([source_index, target_index], &row.key, &row.source)).await?
+            }
             false => Comparison::default(),
         };
         // A repeated call becomes a dead letter, which its function's suspension permits.
@@ -133,6 +162,7 @@ impl Messages {
         comparison: Comparison,
     ) -> Result<(), MessageError> {
         let (key, needs_link) = (&row.key, !comparison.lost_ids.is_empty());
+        let mut call_payload = None;
         if row.is_cancelled {
             self.apply_cancellation(key).await?;
         } else {
@@ -168,10 +198,14 @@ impl Messages {
             if admission.await? == Admission::Stored && !needs_link {
                 return Ok(());
             }
+            call_payload = Some(message.payload);
         }
         if needs_link {
             self.link_lost_calls(target, key, comparison.lost_ids)
                 .await?;
+        }
+        if let (Some(lost_call), Some(payload)) = (&comparison.adoptable_call, call_payload) {
+            adopt_lost_call(target, key, &row.source, lost_call, &payload).await?;
         }
         if row.source.cell_index.is_some() {
             target
@@ -203,6 +237,8 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
         output.get::<_, Vec<Option<i32>>>("source_indexes"),
         output.get::<_, Vec<Option<i32>>>("source_counts"),
         output.get::<_, Vec<Option<String>>>("source_origins"),
+        output.get::<_, Vec<Option<Vec<u8>>>>("encrypted_source_paths"),
+        output.get::<_, Vec<Option<Vec<u8>>>>("encrypted_steps"),
     );
     let flags = izip!(
         get_texts("kinds"),
@@ -221,8 +257,8 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
     );
     let rows = columns.map(
         |(outbox_id, key, message_id, caller, delay_s, encrypted_payload, source, flags)| {
-            let ((request_id, index, count, origin), (kind, is_after_restore, is_suspended)) =
-                (source, flags);
+            let (request_id, index, count, origin, encrypted_source_path, encrypted_step) = source;
+            let (kind, is_after_restore, is_suspended) = flags;
             OutboxRow {
                 outbox_id,
                 key: RequestKey {
@@ -237,12 +273,14 @@ async fn claim_rows(store: &Store) -> Result<Vec<OutboxRow>, MessageError> {
                 delay_s: delay_s.cast_unsigned(),
                 encrypted_payload,
                 source: Source {
-                    cell_index: None,
                     request_id,
                     index,
                     count,
                     origin,
+                    ..Source::default()
                 },
+                encrypted_source_path,
+                encrypted_step,
                 is_after_restore,
                 is_suspended,
             }

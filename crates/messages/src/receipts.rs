@@ -3,7 +3,11 @@
 //! The target stores a receipt together with the message, and so never applies a row twice, however long its
 //! source was down. The source keeps the row, which it forwards again if the target's restore loses the receipt.
 
+use std::sync::Arc;
+
 use clonesafe_database::{Database, DatabaseError, Parameters, Row, parameters};
+use clonesafe_protocol::call_paths::{CallPath, CallStep};
+use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::RequestKey;
 
 use crate::outbox::OutboxKey;
@@ -21,7 +25,7 @@ const SOURCE_SEARCH_SQL: &str = r#"
         SELECT function_name, request_id, message_id FROM clonesafe.outbox WHERE message_id = ANY ($3)
     ) OR coalesce((
         SELECT true FROM clonesafe.forwarded_messages
-        WHERE function_name = name AND request_id = id AND message_id = own_id), false
+        WHERE function_name = name AND request_id = id AND message_id = own_id AND NOT is_adopted), false
     ) FROM unnest($1::text[], $2::text[], $3::bigint[]) AS key (name, id, own_id))"#;
 
 /// Where a message was staged. Ledger nodes of release 0.3.0 store neither `request_id` nor `index`.
@@ -30,12 +34,25 @@ pub(crate) struct Source {
     /// `None` if that is the message's own cell, which needs no receipt.
     pub cell_index: Option<i32>,
     pub request_id: Option<String>,
-    /// Among the calls of that request to the same function. A cancellation has none.
+    /// Among the calls of that request to the same function, ordered by payload. A cancellation has none.
     pub index: Option<i32>,
     /// The number of those calls.
     pub count: Option<i32>,
     /// If that request was itself a call, a digest of its source.
     pub origin: Option<String>,
+    /// The path of that request.
+    pub parent_path: CallPath,
+    pub step: Option<CallStep>,
+    /// A cancellation has none.
+    pub path: Option<CallPath>,
+}
+
+impl Source {
+    /// The receipts of a chain's first calls need none, because they have the same `request_id`.
+    pub fn get_family(&self) -> Option<&[u8]> {
+        let path = self.path.as_ref().filter(|path| path.depth > 1)?;
+        Some(&path.family)
+    }
 }
 
 /// What the target of a message knows.
@@ -66,6 +83,7 @@ pub(crate) fn build_message_parameters(keys: &[RequestKey]) -> Parameters {
 }
 
 pub(crate) fn build_source_parameters<Item>(
+    keys: &KeyRing,
     items: &[Item],
     get_source: impl Fn(&Item) -> &Source,
 ) -> Parameters {
@@ -75,6 +93,12 @@ pub(crate) fn build_source_parameters<Item>(
         collect_column(items, |item| get_source(item).index),
         collect_column(items, |item| get_source(item).count),
         collect_column(items, |item| get_source(item).origin.clone()),
+        collect_column(items, |item| {
+            (get_source(item).path.as_ref()).map(|path| keys.encrypt_path(path))
+        }),
+        collect_column(items, |item| get_source(item)
+            .get_family()
+            .map(<[u8]>::to_vec)),
     ]
 }
 
@@ -124,12 +148,13 @@ pub(crate) async fn search_source(
 
 pub(crate) async fn write_receipts(
     database: Database,
+    ring: Arc<KeyRing>,
     items: Vec<(RequestKey, Source)>,
 ) -> Result<Vec<()>, DatabaseError> {
     let keys = collect_column(&items, |(key, _)| key.clone());
     let mut parameters = build_message_parameters(&keys);
     parameters.push(Box::new(collect_column(&keys, |key| key.caller.clone())));
-    parameters.extend(build_source_parameters(&items, |(_, source)| source));
+    parameters.extend(build_source_parameters(&ring, &items, |(_, source)| source));
     (database.call_procedure("clonesafe.record_receipts", parameters, CALL_TIMEOUT)).await?;
     Ok(vec![(); items.len()])
 }

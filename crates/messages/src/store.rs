@@ -1,8 +1,10 @@
 //! The connections and batches of one cell's messages. A gateway opens them at their first use.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use clonesafe_database::{Database, DatabaseError, Keys, Parameters, parameters};
+use clonesafe_protocol::keys::KeyRing;
 use clonesafe_protocol::rpc::RequestKey;
 use clonesafe_transport::{BatchLimits, ExtraBatches, GroupBatcher};
 use futures::TryFutureExt;
@@ -68,8 +70,8 @@ impl Store {
             epoch_cache: EpochCache::default(),
             source_cache: SourceCache::default(),
             reader_permits: Semaphore::new(MAX_READER_COUNT),
-            insertions: Batches::new(&database, move |database, rows| {
-                enqueue::insert_rows(database, procedure.clone(), rows)
+            insertions: Batches::new_with_keys(&database, keys, move |database, ring, rows| {
+                enqueue::insert_rows(database, ring, procedure.clone(), rows)
             }),
             lookups: Batches::new(&database.with_barrier(), enqueue::look_up_rows),
             settlements: Batches::new(&database, settlement::write_settlements),
@@ -82,13 +84,14 @@ impl Store {
             outbox_deletions: Batches::new(&database, outbox::delete_rows),
             compared_rows: Batches::new(&database, outbox::mark_compared_rows),
             forwarded_rows: Batches::new(&database, receipts::retain_rows),
-            receipts: Batches::new(&database, receipts::write_receipts),
+            receipts: Batches::new_with_keys(&database, keys, receipts::write_receipts),
             receipt_searches: Batches::new(
                 &database.with_barrier().without_marker_sync(),
                 receipts::search_receipts,
             ),
-            origin_searches: Batches::new(
+            origin_searches: Batches::new_with_keys(
                 &database.with_barrier().without_marker_sync(),
+                keys,
                 repeated_calls::search_origins,
             ),
             database,
@@ -110,6 +113,20 @@ impl<Item: Send + 'static, Output: Send + 'static> Batches<Item, Output> {
         Self(GroupBatcher::spawn(BATCH_LIMITS, move |items| {
             send_batch(database.clone(), items).err_into()
         }))
+    }
+
+    fn new_with_keys<Outputs>(
+        database: &Database,
+        keys: &Keys,
+        send_batch: impl Fn(Database, Arc<KeyRing>, Vec<Item>) -> Outputs + Send + 'static,
+    ) -> Self
+    where
+        Outputs: Future<Output = Result<Vec<Output>, DatabaseError>> + Send + 'static,
+    {
+        let keys = keys.clone();
+        Self::new(database, move |database, items| {
+            send_batch(database, keys.get_ring(), items)
+        })
     }
 
     pub async fn submit_item(&self, item: Item, byte_count: usize) -> Result<Output, MessageError> {

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod api;
+pub mod call_paths;
 pub mod canonical_json;
 pub mod cells;
 pub mod credential;

@@ -607,3 +607,230 @@ async fn reordered_chains_with_stable_ids_lose_no_call_after_a_restore() {
     commit_order(&cluster, [1, 0]).await;
     assert_eq!(list_pending_ids(&cluster).await[..2], payout_ids);
 }
+
+/// Returns a call that is due after 600 s, with the request ID `EXECUTION-SHARE` in `cell_index`.
+fn build_payout(execution: &str, share: &str, cell_index: usize) -> Value {
+    let request_ids = create_request_ids::<2>("void", &format!("{execution}-{share}"));
+    let mut call = build_call("void", &request_ids[cell_index], 600);
+    call["payload"] = json!({"share": share});
+    call
+}
+
+/// Commits the order `label` in cell 1, and waits until every call that is due has committed.
+async fn commit_order(cluster: &Cluster, label: &str, calls: &[Value]) {
+    let [_, order_id] = create_request_ids("void", label);
+    commit_request(cluster, &order_id, &json!({"calls": calls})).await;
+    for table in [
+        "outbox",
+        "messages WHERE due_at < now() + interval '1 min'",
+        "outbox",
+    ] {
+        wait_for_row_count(cluster, 1, table, 0).await;
+    }
+}
+
+/// Returns `EXECUTION-SHARE` for each message in `state`.
+async fn list_payouts(cluster: &Cluster, state: &str) -> Vec<String> {
+    let statuses = list_messages(cluster, &format!("void --state {state}")).await;
+    let ids = statuses.iter().map(|status| &status.request_id);
+    Vec::from_iter(ids.map(|id| id.rsplit_once('-').unwrap().0.to_owned()))
+}
+
+#[tokio::test]
+async fn reordered_calls_after_a_restore_repeat_none_and_need_no_redrive() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let calls = [
+        build_payout("first", "kept", 0),
+        build_payout("first", "lost", 1),
+    ];
+    commit_order(&cluster, "order", &calls).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    let calls = ["lost", "kept"].map(|share| build_payout("second", share, 0));
+    commit_order(&cluster, "order", &calls).await;
+    assert_eq!(
+        list_payouts(&cluster, "pending").await,
+        ["first-kept", "second-lost"]
+    );
+    commit_cancellation(&cluster, 0, calls[1]["request_id"].as_str().unwrap()).await;
+    wait_until_outbox_is_empty(&cluster).await;
+    assert_eq!(list_payouts(&cluster, "pending").await, ["second-lost"]);
+}
+
+#[tokio::test]
+async fn reordered_calls_that_their_payloads_do_not_identify_are_dead_letters_after_a_restore() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let build_calls = |execution, shares: [(&str, usize); 2]| {
+        shares.map(|(share, cell_index)| {
+            let mut call = build_payout(execution, share, cell_index);
+            call["payload"]["nonce"] = json!(execution);
+            call
+        })
+    };
+    commit_order(
+        &cluster,
+        "nonces",
+        &build_calls("first", [("kept", 0), ("lost", 1)]),
+    )
+    .await;
+    // These payloads are equal, and one request ID is the same in both executions.
+    let mut calls =
+        [("stable", "fee"), ("first", "equal"), ("second", "equal")].map(|(execution, share)| {
+            let mut call = build_payout(execution, share, 0);
+            call["payload"] = json!({});
+            call
+        });
+    commit_order(&cluster, "equal", &calls[..2]).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    commit_order(
+        &cluster,
+        "nonces",
+        &build_calls("second", [("lost", 0), ("kept", 0)]),
+    )
+    .await;
+    calls.rotate_right(1);
+    commit_order(&cluster, "equal", &calls[..2]).await;
+    assert_eq!(
+        list_payouts(&cluster, "pending").await,
+        ["first-equal", "first-kept", "stable-fee"]
+    );
+    assert_eq!(
+        list_payouts(&cluster, "dead").await,
+        ["second-equal", "second-kept", "second-lost"]
+    );
+}
+
+/// Returns a call in cell 1 that stages `payouts`.
+fn build_settlement(execution: &str, merchant: &str, payouts: &[Value]) -> Value {
+    let [_, request_id] = create_request_ids("void", &format!("settlement-{execution}-{merchant}"));
+    let mut call = build_call("void", &request_id, 0);
+    call["payload"] = json!({"calls": payouts});
+    call
+}
+
+#[tokio::test]
+async fn chain_with_one_more_first_call_after_a_restore_repeats_no_call() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    let build_chain = |execution, (merchant, cell_index)| {
+        build_settlement(
+            execution,
+            merchant,
+            &[build_payout(execution, merchant, cell_index)],
+        )
+    };
+    let calls = [("kept", 0), ("lost", 1)].map(|share| build_chain("first", share));
+    commit_order(&cluster, "order", &calls).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+
+    let calls = ["fee", "kept", "lost"].map(|merchant| build_chain("second", (merchant, 0)));
+    commit_order(&cluster, "order", &calls).await;
+    assert_eq!(list_payouts(&cluster, "pending").await, ["first-kept"]);
+    assert_eq!(
+        list_payouts(&cluster, "dead").await,
+        ["second-fee", "second-kept", "second-lost"]
+    );
+}
+
+#[tokio::test]
+async fn second_restore_loses_no_call_whose_repeat_is_a_dead_letter() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 0).await;
+    run_script(&cluster, "mv backup first-backup").await;
+    back_up_cell(&cluster, 1).await;
+    let shares = [
+        ("cancelled", 1),
+        ("forwarded", 0),
+        ("held", 1),
+        ("removed", 1),
+        ("replaced", 1),
+    ];
+    let calls = shares.map(|(share, _)| build_payout("first", share, 0));
+    commit_order(&cluster, "order", &calls).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    let calls = shares.map(|(share, cell_index)| build_payout("second", share, cell_index));
+    commit_order(&cluster, "order", &calls).await;
+    let request_ids = calls
+        .each_ref()
+        .map(|call| call["request_id"].as_str().unwrap());
+    commit_cancellation(&cluster, 1, request_ids[0]).await;
+    assert_eq!(cancel_message(&cluster, request_ids[3]).await, 200);
+    // Its redrive makes it due at once.
+    let arguments = ["messages", "redrive", "void", request_ids[4]];
+    cluster.run_client(&arguments).await.assert_success();
+    wait_for_row_count(&cluster, 1, "messages WHERE state = 'pending'", 0).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+
+    run_script(&cluster, "mv first-backup backup").await;
+    restore_cell(&mut cluster, "data").await;
+    // The import of the restored catalog suspends the function, so it must precede `messages resume`.
+    wait_for_row_count(&cluster, 1, "cell WHERE catalog_revision[1] > 0", 1).await;
+    let arguments = ["messages", "resume", "void"];
+    cluster.run_client(&arguments).await.assert_success();
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    assert_eq!(
+        list_payouts(&cluster, "pending").await,
+        ["first-held", "first-removed", "second-forwarded"]
+    );
+}
+
+/// An order stages its `calls`, and a settlement `count` payouts whose request IDs start with its own.
+const SETTLEMENT_SOURCE: &str = r#"
+import clonesafe
+outbox = clonesafe.Outbox()
+
+def handler(event, context):
+    for call in event.get("calls", []):
+        outbox.stage_call(context, **call)
+    for index in range(event.get("count", 0)):
+        request_id = f"{context.request_id.rsplit('-', 1)[0]}-{index}-0"
+        outbox.stage_call(context, "void", {"index": index}, request_id=request_id, delay_seconds=600)
+"#;
+
+#[tokio::test]
+async fn reordered_chains_of_different_sizes_need_no_redrive_after_a_restore() {
+    let mut cluster = create_builder(2).start_cluster().await;
+    let settings = "clone_check.enabled = false\ncalls = ['void']";
+    let directory = cluster.write_python_function("void", SETTLEMENT_SOURCE, settings);
+    cluster.deploy_directory(directory, &[]).await;
+    back_up_cell(&cluster, 1).await;
+    let build_calls = |execution: &str, cell_index: usize, counts: [u32; 2]| {
+        counts.map(|count| {
+            let request_ids = create_request_ids::<2>("void", &format!("{execution}-{count}"));
+            let mut call = build_call("void", &request_ids[cell_index], 0);
+            call["payload"] = json!({"count": count});
+            call
+        })
+    };
+    commit_order(&cluster, "order", &build_calls("first", 1, [4, 5])).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    let kept_payouts = list_payouts(&cluster, "pending").await;
+    assert!((1..9).contains(&kept_payouts.len()), "{kept_payouts:?}");
+
+    // The settlements now commit in the other cell, which has another key ring.
+    commit_order(&cluster, "order", &build_calls("second", 0, [5, 4])).await;
+    wait_for_row_count(
+        &cluster,
+        0,
+        "messages WHERE due_at < now() + interval '1 min'",
+        0,
+    )
+    .await;
+    wait_until_outbox_is_empty(&cluster).await;
+    let payouts = list_payouts(&cluster, "pending").await;
+    let mut shares = Vec::from_iter(
+        payouts
+            .iter()
+            .map(|payout| payout.split_once('-').unwrap().1),
+    );
+    shares.sort_unstable();
+    assert_eq!(
+        shares,
+        [
+            "4-0", "4-1", "4-2", "4-3", "5-0", "5-1", "5-2", "5-3", "5-4"
+        ]
+    );
+}

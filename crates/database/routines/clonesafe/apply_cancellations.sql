@@ -16,6 +16,8 @@ BEGIN
             WHERE function_name = function_names[index] AND request_id = request_ids[index] AND conflict_id = 0
             RETURNING lost_request_ids INTO linked_ids;
             CONTINUE WHEN linked_ids IS NULL;
+            DELETE FROM clonesafe.forwarded_messages
+            WHERE function_name = function_names[index] AND request_id = ANY (linked_ids) AND is_adopted;
             lost_items := lost_items || array_fill(index - 1, ARRAY[cardinality(linked_ids)]);
             lost_ids := lost_ids || linked_ids;
         END LOOP;

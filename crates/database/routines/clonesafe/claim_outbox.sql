@@ -13,9 +13,11 @@ DECLARE
     source_origins text[];
     is_after_restore boolean[];
     is_suspended boolean[];
+    encrypted_source_paths bytea[];
+    encrypted_steps bytea[];
 BEGIN
     CALL clonesafe.claim_outbox_v2(
         marker, max_count, max_bytes, false, outbox_ids, message_ids, kinds, function_names, request_ids, delays_s,
         callers, encrypted_payloads, source_request_ids, source_indexes, source_counts, source_origins,
-        is_after_restore, is_suspended);
+        is_after_restore, is_suspended, encrypted_source_paths, encrypted_steps);
 END $$;

@@ -11,7 +11,8 @@ CREATE OR REPLACE PROCEDURE clonesafe.claim_outbox_v2(
     INOUT callers text[] DEFAULT NULL, INOUT encrypted_payloads bytea[] DEFAULT NULL,
     INOUT source_request_ids text[] DEFAULT NULL, INOUT source_indexes integer[] DEFAULT NULL,
     INOUT source_counts integer[] DEFAULT NULL, INOUT source_origins text[] DEFAULT NULL,
-    INOUT is_after_restore boolean[] DEFAULT NULL, INOUT is_suspended boolean[] DEFAULT NULL
+    INOUT is_after_restore boolean[] DEFAULT NULL, INOUT is_suspended boolean[] DEFAULT NULL,
+    INOUT encrypted_source_paths bytea[] DEFAULT NULL, INOUT encrypted_steps bytea[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 DECLARE
     now timestamptz := clock_timestamp();
@@ -35,9 +36,11 @@ BEGIN
         array_agg(request_id), array_agg(delay_s), array_agg(caller), array_agg(encrypted_payload),
         array_agg(source_request_id), array_agg(source_index), array_agg(source_count), array_agg(source_origin),
         array_agg(is_restored OR claimed.is_after_restore IS TRUE),
-        array_agg(kind = 'call' AND function_name IN (TABLE clonesafe.suspended_queues))
+        array_agg(kind = 'call' AND function_name IN (TABLE clonesafe.suspended_queues)),
+        array_agg(encrypted_source_path), array_agg(encrypted_step)
     INTO outbox_ids, message_ids, kinds, function_names, request_ids, delays_s, callers, encrypted_payloads,
-        source_request_ids, source_indexes, source_counts, source_origins, is_after_restore, is_suspended
+        source_request_ids, source_indexes, source_counts, source_origins, is_after_restore, is_suspended,
+        encrypted_source_paths, encrypted_steps
     FROM claimed;
     IF outbox_ids IS NULL THEN
         marker := NULL;

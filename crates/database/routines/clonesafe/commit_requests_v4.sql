@@ -150,14 +150,16 @@ BEGIN
     IF cardinality(outbox_items) > 0 THEN
         INSERT INTO clonesafe.outbox (
             staged_at, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
-            source_request_id, source_origin, source_index, source_count, is_after_restore)
+            source_request_id, source_origin, source_index, source_count, is_after_restore,
+            encrypted_source_path, encrypted_step)
         SELECT commit_time, message_id, delay_s, kind, function_name, request_id, caller, encrypted_payload,
             request_ids[outbox_item], parent.origin,
-            CASE kind WHEN 'call' THEN row_number() OVER (siblings ORDER BY ordinal) - 1 END,
-            CASE kind WHEN 'call' THEN count(*) OVER siblings END, parent.is_after_restore
+            CASE kind WHEN 'call' THEN coalesce(source_index, row_number() OVER (siblings ORDER BY ordinal) - 1) END,
+            CASE kind WHEN 'call' THEN count(*) OVER siblings END, parent.is_after_restore,
+            parent.encrypted_path, encrypted_step
         FROM unnest(outbox_items, outbox_rows) WITH ORDINALITY AS element (outbox_item, columns, ordinal)
             LEFT JOIN LATERAL (
-                SELECT origin, is_after_restore FROM clonesafe.messages AS delivered
+                SELECT origin, is_after_restore, encrypted_path FROM clonesafe.messages AS delivered
                 WHERE attempt_ids[outbox_item] >= clonesafe.get_min_message_id()
                     AND delivered.function_name = function_names[outbox_item]
                     AND delivered.request_id = request_ids[outbox_item] AND conflict_id = 0 OFFSET 0

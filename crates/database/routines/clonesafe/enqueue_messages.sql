@@ -11,6 +11,6 @@ BEGIN
     CALL clonesafe.enqueue_messages_v2(
         marker, gateway_time, first_epoch, function_names, request_ids, conflict_ids, message_ids, delays_s,
         qualifiers, callers, fingerprints, canonical_fingerprints, encrypted_payloads,
-        NULL, NULL, NULL, NULL, NULL, NULL, NULL,
+        NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL,
         stored_message_ids, stored_callers, stored_fingerprints, stored_canonical_fingerprints);
 END $$;

@@ -10,7 +10,7 @@ CREATE OR REPLACE PROCEDURE clonesafe.enqueue_messages_v2(
     fingerprints bytea[], canonical_fingerprints bytea[], encrypted_payloads bytea[],
     dead_letter_causes text[], restore_flags boolean[],
     source_cells integer[], source_request_ids text[], source_indexes integer[], source_counts integer[],
-    source_origins text[],
+    source_origins text[], encrypted_paths bytea[], families bytea[],
     INOUT stored_message_ids bigint[] DEFAULT NULL, INOUT stored_callers text[] DEFAULT NULL,
     INOUT stored_fingerprints bytea[] DEFAULT NULL, INOUT stored_canonical_fingerprints bytea[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
@@ -26,7 +26,7 @@ BEGIN
         INSERT INTO clonesafe.messages (
             function_name, request_id, conflict_id, message_id, qualifier, caller, fingerprint,
             canonical_fingerprint, encrypted_payload, first_due_at, due_at, state, dead_letter_cause, origin,
-            is_after_restore)
+            is_after_restore, encrypted_path)
         SELECT name, id, conflict_id, message_id, qualifier, caller, fingerprint,
             canonical_fingerprint, payload, now + delay_s * interval '1 s',
             CASE WHEN conflict_id = 0 AND cause IS NULL THEN now + delay_s * interval '1 s' END,
@@ -35,12 +35,13 @@ BEGIN
             -- No request ID has a space.
             'call ' || encode(sha256(convert_to(
                 caller || ' ' || coalesce(source_origin, source_id) || ' ' || name || ' ' || source_index, 'UTF8')), 'hex'),
-            restore_flag
+            restore_flag, encrypted_path
         FROM unnest(function_names, request_ids, conflict_ids, message_ids, delays_s, qualifiers, callers,
             fingerprints, canonical_fingerprints, encrypted_payloads, dead_letter_causes, restore_flags,
-            source_request_ids, source_indexes, source_origins
+            source_request_ids, source_indexes, source_origins, encrypted_paths
         ) AS item (name, id, conflict_id, message_id, delay_s, qualifier, caller,
-            fingerprint, canonical_fingerprint, payload, cause, restore_flag, source_id, source_index, source_origin)
+            fingerprint, canonical_fingerprint, payload, cause, restore_flag, source_id, source_index, source_origin,
+            encrypted_path)
         WHERE conflict_id = 0 OR (
             SELECT state FROM clonesafe.messages AS owner
             WHERE function_name = name AND request_id = id AND owner.conflict_id = 0
@@ -76,7 +77,7 @@ BEGIN
             FROM unnest(stored_message_ids, message_ids, source_cells) AS item (stored_id, own_id, source_cell));
         CALL clonesafe.record_receipts(
             no_marker, function_names, request_ids, message_ids, callers,
-            source_cells, source_request_ids, source_indexes, source_counts, source_origins);
+            source_cells, source_request_ids, source_indexes, source_counts, source_origins, encrypted_paths, families);
     END IF;
     CALL clonesafe.commit_with_marker(marker);
 END $$;

@@ -17,6 +17,13 @@ BEGIN
         CALL clonesafe.commit_with_marker(marker);
         RETURN;
     END IF;
+    -- The redriven call can replace a lost call that the operator has cancelled, which a restore must not bring back.
+    IF first_id = last_id THEN
+        DELETE FROM clonesafe.forwarded_messages WHERE function_name = name AND is_adopted AND request_id = ANY ((
+            SELECT lost_request_ids FROM clonesafe.messages
+            WHERE function_name = name AND request_id = first_id AND conflict_id = 0 AND state = 'dead' FOR UPDATE
+        )::text[]);
+    END IF;
     WITH redriven AS (
         UPDATE clonesafe.messages SET state = 'pending', due_at = now, first_due_at = now,
             failure_count = 0, refusal_count = 0, dead_letter_cause = NULL, lost_request_ids = NULL, revision = revision + 1

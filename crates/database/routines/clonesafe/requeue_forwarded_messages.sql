@@ -23,9 +23,10 @@ BEGIN
             RETURNING *)
         INSERT INTO clonesafe.outbox (
             message_id, kind, function_name, request_id, caller, encrypted_payload, source_request_id, source_index,
-            source_count, source_origin, is_after_restore, staged_at, delay_s)
+            source_count, source_origin, is_after_restore, encrypted_source_path, encrypted_step, staged_at, delay_s)
         SELECT message_id, kind, function_name, request_id, caller, encrypted_payload, source_request_id, source_index,
-            source_count, source_origin, is_after_restore, now, greatest(0, ceil(date_part('epoch', due_at - now)))
+            source_count, source_origin, is_after_restore, encrypted_source_path, encrypted_step,
+            now, greatest(0, ceil(date_part('epoch', due_at - now)))
         FROM deleted;
     END LOOP;
     CALL clonesafe.commit_with_marker(marker);
