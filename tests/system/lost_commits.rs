@@ -65,61 +65,130 @@ async fn killed_node_without_a_configured_directory_detects_the_loss_of_its_last
     run_node_until("lacks commits that were acknowledged").await;
 }
 
-#[tokio::test]
-async fn node_of_the_original_refuses_a_trial_restore_until_it_is_live() {
-    let mut server = TemporaryServer::start().await.unwrap();
-    let database_url = server.get_url().to_owned();
-    let directory = tempfile::tempdir().unwrap();
-    let create_local_command = |arguments: &str| {
+/// A database with lease nodes, each of which has the state directory of its name.
+struct LeaseNodes {
+    server: TemporaryServer,
+    directory: tempfile::TempDir,
+}
+
+impl LeaseNodes {
+    async fn init_cluster() -> Self {
+        let nodes = Self {
+            server: TemporaryServer::start().await.unwrap(),
+            directory: tempfile::tempdir().unwrap(),
+        };
+        let command = nodes.create_command("init-cluster --secrets-dir secrets");
+        run_command(command).await.assert_success();
+        nodes
+    }
+
+    fn create_command(&self, arguments: &str) -> std::process::Command {
         let mut command = create_command();
-        command.current_dir(&directory).args(arguments.split(' '));
-        command.env("CLONESAFE_DATABASE_URL", &database_url);
         command
-    };
-    let init_cluster = create_local_command("init-cluster --secrets-dir secrets");
-    run_command(init_cluster).await.assert_success();
-    let start_node = |name: &str| {
-        let state_directory = directory.path().join(name);
+            .current_dir(&self.directory)
+            .args(arguments.split(' '));
+        command.env("CLONESAFE_DATABASE_URL", self.server.get_url());
+        command
+    }
+
+    fn start_node(&self, name: &str, options: &[&str]) -> tokio::process::Child {
+        let state_directory = self.directory.path().join(name);
         fs::create_dir_all(&state_directory).unwrap();
-        let mut command = create_local_command("lease --secrets-dir secrets --listen 127.0.0.1:0");
+        let mut command = self.create_command("lease --secrets-dir secrets --listen 127.0.0.1:0");
+        command.args(options);
         command.env("CLONESAFE_STATE_DIRECTORY", &state_directory);
         command.stderr(File::create(state_directory.join("log")).unwrap());
         let mut command = tokio::process::Command::from(command);
         command.kill_on_drop(true).spawn().unwrap()
-    };
-    let wait_for_log = async |name: &str, text: &str| {
-        let log_path = directory.path().join(name).join("log");
-        let has_text = async || fs::read_to_string(&log_path).unwrap().contains(text);
-        wait_until(text, has_text).await;
-    };
-    let accept_restore = async |is_trial: bool| {
+    }
+
+    fn read_log(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join(name).join("log")).unwrap()
+    }
+
+    async fn wait_for_log(&self, name: &str, text: &str) {
+        wait_until(text, async || self.read_log(name).contains(text)).await;
+    }
+
+    /// Starts a node, and kills it once it is ready or has refused a trial.
+    async fn is_database_joined(&self, name: &str, options: &[&str]) -> bool {
+        let mut node = self.start_node(name, options);
+        let is_ready = || self.read_log(name).contains("service is ready");
+        let has_outcome = async || is_ready() || self.read_log(name).contains("is a trial restore");
+        wait_until("the node is ready or has refused", has_outcome).await;
+        node.kill().await.unwrap();
+        is_ready()
+    }
+
+    async fn execute_script(&self, script: &str) {
+        let client = Cluster::connect_url(self.server.get_url()).await;
+        client.batch_execute(script).await.unwrap();
+    }
+
+    async fn accept_restore(&self, is_trial: bool) {
         let statement = format!("CALL clonesafe.accept_restore({is_trial})");
-        let client = Cluster::connect_url(&database_url).await;
-        client.batch_execute(&statement).await.unwrap();
-    };
-    let mut node = start_node("live");
-    wait_for_log("live", "service is ready").await;
+        self.execute_script(&statement).await;
+    }
+}
+
+#[tokio::test]
+async fn node_of_the_original_refuses_a_trial_restore_until_it_is_live() {
+    let mut nodes = LeaseNodes::init_cluster().await;
+    let mut node = nodes.start_node("live", &[]);
+    nodes.wait_for_log("live", "service is ready").await;
 
     // To the paused node, the restarted server is another one behind the same address.
     let pid = Pid::from_raw(node.id().unwrap().cast_signed()).unwrap();
     kill_process(pid, Signal::STOP).unwrap();
-    server.restart_server().await.unwrap();
-    accept_restore(true).await;
+    nodes.server.restart_server().await.unwrap();
+    nodes.accept_restore(true).await;
     kill_process(pid, Signal::CONT).unwrap();
-    wait_for_log("live", "is a trial restore").await;
+    nodes.wait_for_log("live", "is a trial restore").await;
     node.kill().await.unwrap();
-    let _live_node = start_node("live");
-    wait_for_log("live", "is a trial restore").await;
+    assert!(!nodes.is_database_joined("live", &["--trial"]).await);
+    let _live_node = nodes.start_node("live", &[]);
+    nodes.wait_for_log("live", "is a trial restore").await;
 
     // A trial's node also uses the next trial.
     for _ in 0..2 {
-        let mut trial_node = start_node("trial");
-        wait_for_log("trial", "service is ready").await;
-        trial_node.kill().await.unwrap();
-        accept_restore(true).await;
+        assert!(nodes.is_database_joined("trial", &["--trial"]).await);
+        nodes.accept_restore(true).await;
     }
-    accept_restore(false).await;
-    wait_for_log("live", "service is ready").await;
+    nodes.accept_restore(false).await;
+    nodes.wait_for_log("live", "service is ready").await;
+}
+
+#[tokio::test]
+async fn node_with_an_empty_state_directory_refuses_a_trial_restore_until_it_is_live() {
+    let nodes = LeaseNodes::init_cluster().await;
+    nodes.accept_restore(true).await;
+    // A refusal saves no marker of the trial.
+    for _ in 0..2 {
+        assert!(!nodes.is_database_joined("new", &[]).await);
+    }
+    nodes.accept_restore(false).await;
+    assert!(nodes.is_database_joined("new", &[]).await);
+}
+
+#[tokio::test]
+async fn node_refuses_a_trial_of_a_backup_that_precedes_its_own_restore() {
+    let nodes = LeaseNodes::init_cluster().await;
+    nodes.accept_restore(false).await;
+    assert!(nodes.is_database_joined("live", &[]).await);
+    // The backup lacks the claim of the live restore.
+    let statement = "UPDATE clonesafe.image_store SET claimed_restore_us = 0";
+    nodes.execute_script(statement).await;
+    nodes.accept_restore(true).await;
+    assert!(!nodes.is_database_joined("live", &[]).await);
+}
+
+#[tokio::test]
+async fn new_node_joins_a_restore_that_precedes_the_trial_option() {
+    let nodes = LeaseNodes::init_cluster().await;
+    // A live restore of release 0.2.0 claimed no image store.
+    let statement = "UPDATE clonesafe.history SET restored_at_us = 1";
+    nodes.execute_script(statement).await;
+    assert!(nodes.is_database_joined("new", &[]).await);
 }
 
 #[tokio::test]

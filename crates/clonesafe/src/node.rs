@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clonesafe_database::{open_state_directory, wait_for_marker_failure};
+use clonesafe_database::{TrialPolicy, open_state_directory, wait_for_marker_failure};
 use clonesafe_membership::{MembershipError, ServiceMember, ServiceMemberConfig};
 use clonesafe_protocol::keys::RootKeys;
 use clonesafe_protocol::rpc::Service;
@@ -44,6 +44,9 @@ pub struct ServiceOptions {
     /// The name or IP address at which other nodes reach this machine [default: the listen address]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
+    /// Join a database from `clonesafe restore --trial`, whose commits end with that trial
+    #[arg(long)]
+    trial: bool,
     #[command(flatten)]
     zone: ZoneOption,
     #[command(flatten)]
@@ -121,8 +124,12 @@ impl ServiceOptions {
     ) -> Result<ServiceNode> {
         let root_keys = load_root_keys(&self.secrets_dir)?;
         let state_directory = prepare_state_directory(role, &root_keys, url_index, &database_url)?;
-        let has_supervisor = env::var_os(SUPERVISOR_PID_VARIABLE).is_some();
-        open_state_directory(state_directory, &database_url, has_supervisor)?;
+        let trial_policy = match env::var_os(SUPERVISOR_PID_VARIABLE) {
+            Some(_) => TrialPolicy::AllowVerifiedUrl,
+            None if self.trial => TrialPolicy::Allow,
+            None => TrialPolicy::Refuse,
+        };
+        open_state_directory(state_directory, &database_url, trial_policy)?;
         if url_index == 0 {
             self.metrics.start_listener()?;
         }

@@ -35,8 +35,8 @@ pub enum DatabaseError {
     )]
     ForeignMarkers,
     #[error(
-        "the database is a trial restore, and this node has used its original; correct the URL, give a \
-         trial's node an empty state directory and restart it, or run `clonesafe restore --live`"
+        "the database is a trial restore, and this node lacks --trial or has used its original; correct \
+         the URL, start a trial's node with --trial and an empty state directory, or run `clonesafe restore --live`"
     )]
     TrialRestore,
     #[error(

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::connection::Connection;
 use crate::marker_log::{MarkerLog, SavedMarker};
-use crate::state_directory::StateDirectory;
+use crate::state_directory::{StateDirectory, TrialPolicy};
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Database, DatabaseError, parameters};
 
@@ -20,15 +20,15 @@ const FOREIGN_DATABASE_SQL: &str = "
     SELECT FROM clonesafe.cluster_identity
     WHERE cluster_id <> $1 AND EXISTS (SELECT FROM clonesafe.key_ring)";
 
-/// Has a row if the last restore was a trial of the database whose last restore was at `$1`. Only a live
-/// restore claims the image store.
+/// Has a row if the last restore was a trial of the database whose last restore was at `$1`, or with `$2`
+/// any trial. Only a live restore claims the image store, but before migration 26 that claim was optional.
 const TRIAL_SQL: &str = "
     SELECT FROM clonesafe.history, clonesafe.image_store
-    WHERE $1 <= claimed_restore_us AND claimed_restore_us < restored_at_us";
+    WHERE claimed_restore_us < restored_at_us AND ($1 <= claimed_restore_us OR $2 AND restored_at_us > (
+        SELECT extract(epoch FROM applied_at) * 1e6 FROM clonesafe.migrations WHERE version = 26))";
 
 pub(crate) struct History {
-    /// Whether the URL leads to the database that belongs to the inherited markers, or to its replacement.
-    is_url_verified: bool,
+    trial_policy: TrialPolicy,
     /// `None` in a process that is no node.
     log: Option<&'static MarkerLog>,
     state: Mutex<HistoryState>,
@@ -61,7 +61,8 @@ impl History {
         let last_origin = inherited_markers.iter().map(get_origin).max();
         inherited_markers.retain(|marker| Some(get_origin(marker)) == last_origin);
         Self {
-            is_url_verified: state_directory.is_some_and(|directory| directory.is_url_verified),
+            trial_policy: state_directory
+                .map_or(TrialPolicy::Allow, |directory| directory.trial_policy),
             log,
             state: Mutex::new(HistoryState {
                 restored_at_us: 0,
@@ -150,19 +151,22 @@ impl History {
         let origin = (known.restored_at_us, 0);
         let (restored_at_us, cluster_id) =
             check_markers(connection, &known.writer_ids, &known.sequences, origin).await?;
-        let used_restore_us = match known.server_started_at {
+        let is_known_server = match known.server_started_at {
             // `restore --online` on the server that this process is using has made it a trial's node.
-            Some(time) => (time != server_started_at).then_some(known.restored_at_us),
-            None if self.is_url_verified => None,
+            Some(time) => time == server_started_at,
+            None => self.trial_policy == TrialPolicy::AllowVerifiedUrl,
+        };
+        let used_restore_us = match known.server_started_at {
+            Some(_) => Some(known.restored_at_us),
             None => (known.inherited_markers.first()).map(|marker| marker.restored_at_us),
         };
-        if let Some(used_restore_us) = used_restore_us.filter(|time| *time < restored_at_us)
-            && !(connection
-                .query_rows(TRIAL_SQL, &[&used_restore_us])
-                .await?)
-                .is_empty()
-        {
-            return Err(DatabaseError::TrialRestore);
+        if !is_known_server && used_restore_us.unwrap_or(0) < restored_at_us {
+            let refuses_any_trial = self.trial_policy == TrialPolicy::Refuse;
+            let rows =
+                (connection.query_rows(TRIAL_SQL, &[&used_restore_us, &refuses_any_trial])).await?;
+            if !rows.is_empty() {
+                return Err(DatabaseError::TrialRestore);
+            }
         }
         let mut state = self.state.lock();
         state.server_started_at = Some(server_started_at);

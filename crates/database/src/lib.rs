@@ -64,7 +64,7 @@ pub use retention::RetentionOutcome;
 pub use role_credentials::RoleLogin;
 pub use role_sessions::{PrimaryWatch, Socket};
 pub use secrets::SecretOutcome;
-pub use state_directory::open_state_directory;
+pub use state_directory::{TrialPolicy, open_state_directory};
 pub use tokio_postgres::Row;
 
 /// Builds [`Parameters`] from owned values.

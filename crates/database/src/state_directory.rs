@@ -12,27 +12,38 @@ use crate::primary_view::PrimaryView;
 
 static STATE_DIRECTORIES: Mutex<Vec<&StateDirectory>> = Mutex::new(Vec::new());
 
+/// Which trial restores a node joins. Its commits there end with the trial.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TrialPolicy {
+    /// None.
+    Refuse,
+    /// Any whose original the node has not used.
+    Allow,
+    /// Also the one that it reaches first, because its supervisor has checked that the URL leads to the
+    /// data beside the state directory.
+    AllowVerifiedUrl,
+}
+
 /// What the pools of a node share for one database.
 pub(crate) struct StateDirectory {
     database_url: String,
     pub(crate) path: PathBuf,
-    pub(crate) is_url_verified: bool,
+    pub(crate) trial_policy: TrialPolicy,
     pub(crate) marker_log: &'static MarkerLog,
     pub(crate) view: Mutex<Weak<PrimaryView>>,
 }
 
-/// Every node calls this once for each database, before it opens a pool. `is_url_verified` if its supervisor
-/// has checked that `database_url` leads to the data beside `path`, which may be a trial restore.
+/// Every node calls this once for each database, before it opens a pool.
 pub fn open_state_directory(
     path: PathBuf,
     database_url: &str,
-    is_url_verified: bool,
+    trial_policy: TrialPolicy,
 ) -> Result<(), DatabaseError> {
     let directory = StateDirectory {
         database_url: database_url.to_owned(),
         marker_log: MarkerLog::open_directory(&path)?,
         path,
-        is_url_verified,
+        trial_policy,
         view: Mutex::default(),
     };
     (STATE_DIRECTORIES.lock()).push(Box::leak(Box::new(directory)));
