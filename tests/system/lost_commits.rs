@@ -79,6 +79,8 @@ impl LeaseNodes {
         };
         let command = nodes.create_command("init-cluster --secrets-dir secrets");
         run_command(command).await.assert_success();
+        // The first node creates the schema.
+        assert!(nodes.is_database_joined("first", &[]).await);
         nodes
     }
 
@@ -189,6 +191,18 @@ async fn new_node_joins_a_restore_that_precedes_the_trial_option() {
     let statement = "UPDATE clonesafe.history SET restored_at_us = 1";
     nodes.execute_script(statement).await;
     assert!(nodes.is_database_joined("new", &[]).await);
+}
+
+/// Only the claim of the image store distinguishes a live restore from a trial.
+#[tokio::test]
+#[should_panic(expected = "the node has joined the trial")]
+async fn known_issue_node_refuses_a_trial_restore_that_has_accepted_an_empty_store() {
+    let nodes = LeaseNodes::init_cluster().await;
+    nodes.accept_restore(true).await;
+    let statement = "CALL clonesafe.accept_empty_image_store()";
+    nodes.execute_script(statement).await;
+    let is_joined = nodes.is_database_joined("new", &[]).await;
+    assert!(!is_joined, "the node has joined the trial");
 }
 
 #[tokio::test]
