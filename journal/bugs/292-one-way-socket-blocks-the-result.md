@@ -10,4 +10,4 @@
 **Test.** `RETURNING_HANDLERS` and `HANDLERS_WITHOUT_RESULT` in `runtimes::node_results`.
 
 **Open.** Such a handler still times out if the socket has a reader or is new, unless it is `async` and returns a value. That socket looks like one whose peer is slow.
-Ignoring it after 1 s [acknowledged half a transfer](301-node-result-precedes-pending-work.md).
+Two `known_issue_return_value_*` tests show that. Ignoring it after 1 s [acknowledged half a transfer](301-node-result-precedes-pending-work.md).

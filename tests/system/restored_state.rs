@@ -165,6 +165,32 @@ def handler(event, context):
 }
 
 #[tokio::test]
+#[should_panic(expected = "the mapping has missed the write")]
+async fn known_issue_private_file_mapping_shows_a_write_after_256_unwritten_ranges() {
+    const SOURCE: &str = r#"
+import mmap, os
+
+file = open("/tmp/rates", "w+b", buffering=0)
+file.write(b"o" * 600 * mmap.PAGESIZE)
+table = mmap.mmap(file.fileno(), 0, flags=mmap.MAP_PRIVATE)
+table[:: 2 * mmap.PAGESIZE] = b"w" * 300
+
+def handler(event, context):
+    offsets = [mmap.PAGESIZE, 599 * mmap.PAGESIZE]
+    for offset in offsets:
+        os.pwrite(file.fileno(), b"n", offset)
+    return [chr(table[offset]) for offset in offsets]
+"#;
+    let cluster = Cluster::start_default().await;
+    let directory = cluster.write_python_function("state", SOURCE, SETTINGS);
+    cluster.deploy_directory(directory, &[]).await;
+    let response = (cluster.get_client()).invoke_until_acknowledged("state", "write", "{}");
+    let values = response.await.parse_json();
+    assert_eq!(values[0], "n");
+    assert_eq!(values[1], "n", "the mapping has missed the write");
+}
+
+#[tokio::test]
 async fn unread_datagram_and_partial_receive_are_refused() {
     const SOURCE: &str = r#"
 import os, socket, select, threading, time

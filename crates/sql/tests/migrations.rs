@@ -204,6 +204,48 @@ async fn rollback_undoes_indirect_setval() {
     }
 }
 
+/// Runs the superuser's `setup_script`, and then a file that fails after `statement`.
+async fn check_setval_rollback(setup_script: &str, statement: &str) {
+    let runner = Runner::start_database().await;
+    let mut files = vec![SCHEMA, INDIRECT_SETVAL];
+    runner.apply_files(&files).await.unwrap();
+    runner.run_in_new_session(setup_script).await;
+    let script = format!("{statement}; SELECT 1 / 0");
+    files.push(("3.sql", &script));
+    let message = runner.apply_files(&files).await.unwrap_err();
+    assert!(message.contains("22012"), "{message}");
+    let sql = "SELECT FROM fn_pay.notes_id_seq WHERE is_called";
+    assert_eq!(runner.count_rows(sql).await, 1, "the setval has remained");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the setval has remained")]
+async fn known_issue_rollback_undoes_setval_on_the_sequence_of_another_role() {
+    let setup_script = "ALTER TABLE fn_pay.notes OWNER TO CURRENT_USER;
+        GRANT ALL ON fn_pay.notes_id_seq TO fn_pay";
+    check_setval_rollback(setup_script, "SELECT setval('notes_id_seq', 1, false)").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the setval has remained")]
+async fn known_issue_rollback_undoes_setval_behind_a_computed_name() {
+    let statement = "DO $$BEGIN EXECUTE format('SELECT %s_year()', 'start'); END$$";
+    check_setval_rollback("", statement).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the setval has remained")]
+async fn known_issue_rollback_undoes_setval_behind_a_renamed_table() {
+    let statement = "ALTER TABLE years RENAME TO periods; INSERT INTO periods VALUES (1)";
+    check_setval_rollback("", statement).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the setval has remained")]
+async fn known_issue_rollback_undoes_setval_behind_a_comment_with_a_semicolon() {
+    check_setval_rollback("", "INSERT /* ; */ INTO years VALUES (1)").await;
+}
+
 #[tokio::test]
 async fn script_that_reaches_no_setval_locks_no_sequence() {
     let runner = Runner::start_database().await;

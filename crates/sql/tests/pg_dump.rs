@@ -128,3 +128,32 @@ async fn dump_of_the_public_schema_is_created_in_that_of_the_function() {
         assert!(error.contains("`fn_dynamic.NAME`"), "{error}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the routine still reads the schema public")]
+async fn known_issue_public_in_another_routine_is_moved_or_refused() {
+    let (source, server) =
+        tokio::try_join!(TemporaryServer::start(), TemporaryServer::start()).unwrap();
+    let schema = "CREATE TABLE public.customers ();
+        CREATE FUNCTION public.count_tables(name text) RETURNS bigint
+            RETURN (SELECT count(*) FROM pg_tables WHERE schemaname = name);
+        CREATE FUNCTION public.count_own_tables() RETURNS bigint RETURN public.count_tables('public')";
+    run_client("psql", &source, &["-Xc", schema]);
+    let database = Database::connect(server.get_url()).await.unwrap();
+    let keys = Keys::follow(database.clone(), RootKeys::generate()).await;
+    let ring = keys.unwrap().get_ring();
+    let migrations = [Migration {
+        name: "1.sql".into(),
+        script: run_client("pg_dump", &source, &["--schema=public", "--schema-only"]),
+    }];
+    let result = apply_migrations(&database, &ring, "pay", &migrations, || async { true }).await;
+    if let Err(error) = result {
+        return assert!(error.to_string().contains("`fn_pay.NAME`"), "{error}");
+    }
+    let query = "SET ROLE fn_pay; SELECT fn_pay.count_own_tables()";
+    let table_count = run_client("psql", &server, &["-XAqtc", query]);
+    assert_ne!(
+        table_count, "0\n",
+        "the routine still reads the schema public"
+    );
+}

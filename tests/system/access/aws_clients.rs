@@ -351,6 +351,51 @@ async fn signed_invocation_without_a_request_id_is_refused() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the replay has committed")]
+async fn known_issue_signed_request_with_another_invocation_id_commits_once() {
+    let (cluster, credential) = start_cluster(Cluster::create_builder()).await;
+    let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let url = start_proxy(&cluster, move |mut client, mut gateway| {
+        let sender = sender.clone();
+        async move {
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n{}") {
+                request.push(client.read_u8().await.unwrap());
+            }
+            gateway.write_all(&request).await.unwrap();
+            sender.send(String::from_utf8(request).unwrap()).unwrap();
+            let _ = copy_bidirectional(&mut client, &mut gateway).await;
+        }
+    });
+    let clients = AwsClients::new(&url.await, &credential);
+    let calls = json!([{"FunctionName": "logging", "Payload": "{}"}]);
+    let responses = clients.call_boto3(calls).await;
+    assert_eq!(responses[0]["StatusCode"], 200, "{responses}");
+    assert_eq!(cluster.count_committed_requests().await, 1);
+
+    let mut request = requests.recv().await.unwrap();
+    let prefix = "amz-sdk-invocation-id: ";
+    let offset = request.find(prefix).unwrap() + prefix.len();
+    let digit = if &request[offset..=offset] == "0" {
+        "1"
+    } else {
+        "0"
+    };
+    request.replace_range(offset..=offset, digit);
+    let gateway_address = cluster.get_client().gateway_url.replace("http://", "");
+    wait_until("the replay has a final response", async || {
+        let mut gateway = TcpStream::connect(&gateway_address).await.unwrap();
+        gateway.write_all(request.as_bytes()).await.unwrap();
+        let mut status_line = [0; 12];
+        gateway.read_exact(&mut status_line).await.unwrap();
+        !matches!(&status_line[9..], b"429" | b"503" | b"504")
+    })
+    .await;
+    let commit_count = cluster.count_committed_requests().await;
+    assert_eq!(commit_count, 1, "the replay has committed");
+}
+
+#[tokio::test]
 async fn negative_control_without_the_sdk_invocation_id() {
     let (cluster, credential) =
         start_cluster(Cluster::create_builder().inject_faults(&["ignore_sdk_invocation_id"])).await;

@@ -136,3 +136,30 @@ async fn value_that_parsing_has_changed_does_not_commit() {
     }
     assert_eq!(cluster.count_ledger_entries().await, 6);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the rounded integer was committed")]
+async fn known_issue_integer_that_parsing_has_rounded_does_not_commit_through_sql() {
+    let cluster = Cluster::start_default().await;
+    let source = "const pool = new (require('pg').Pool)();
+    exports.handler = async (event) => {
+        if (event.id) await pool.query('INSERT INTO items VALUES ($1)', [event.id]);
+        return 'done';
+    };";
+    let settings = "runtime = 'node'\nhandler = 'index.handler'\nclone_check.enabled = false\n\
+        sql.migrations = 'migrations'";
+    let files = [
+        ("index.js", source),
+        ("package.json", r#"{"dependencies": {"pg": "8.23.1"}}"#),
+        ("migrations/1_items.sql", "CREATE TABLE items (id bigint)"),
+    ];
+    (try_deploy_files(&cluster, settings, &files).await).assert_success();
+    let payload = json!({"id": 4_111_111_111_111_111_113_u64});
+    crate::sql::invoke_until_answered(&cluster, "inline", payload).await;
+    let query = "SELECT count(*) FROM fn_inline.items WHERE id <> 4111111111111111113";
+    assert_eq!(
+        cluster.query_count(query).await,
+        0,
+        "the rounded integer was committed"
+    );
+}

@@ -33,7 +33,11 @@ async function sendText(text, callback) {
   pooledSocket.once("data", callback).write(text);
 }
 
+const jobs = [];
+wakeup.then(() => jobs.forEach((job) => job()));
+
 const starters = {
+  consumer: (action) => void jobs.push(action),
   promise: (action) => void wakeup.then(action),
   microtask: (action) => void wakeup.then(() => queueMicrotask(action)),
   timer: (action) => void setInterval(() => isAwake && action(), 1),
@@ -104,6 +108,18 @@ async fn late_work_with_a_stored_context_stages_nothing_in_the_next_request() {
             assert_eq!(cluster.count_ledger_entries().await, 0, "{kind}");
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the next request has committed the entry")]
+async fn known_issue_consumer_from_initialization_stages_nothing_in_the_next_request() {
+    let cluster = start_cluster().await;
+    for payload in [json!({"starts": "consumer"}), json!({})] {
+        let response = send_request(&cluster, payload).await;
+        assert!(response.is_acknowledged(), "{response:?}");
+    }
+    let entry_count = cluster.count_ledger_entries().await;
+    assert_eq!(entry_count, 0, "the next request has committed the entry");
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::try_deploy_files;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_for_value};
 use crate::sql::invoke_until_answered;
 
 const PRELUDE: &str = r#"
@@ -170,4 +170,80 @@ async fn return_value_is_the_result_without_a_pending_callback() {
 #[tokio::test]
 async fn promise_without_a_value_does_not_wait_for_idle_resources() {
     check_results(&HANDLERS_WITHOUT_RESULT, Value::Null).await;
+}
+
+/// Only a payload with `writes` runs `statement`, so the probe passes.
+async fn check_result_after_write(statement: &str) {
+    let cluster = Cluster::start_default().await;
+    let settings =
+        "runtime = 'node'\nhandler = 'index.handler'\nclone_check.enabled = false\nhedge = false";
+    let source =
+        format!("{PRELUDE}(e, context) => {{ if (e.writes) {statement}; return 'expected'; }};");
+    (try_deploy_files(&cluster, settings, &[("index.js", &source)]).await).assert_success();
+    let client = cluster.get_client();
+    let response = wait_for_value("the handler has a result or a timeout", async || {
+        let response = client
+            .try_invoke("inline", "write", json!({"writes": true}))
+            .await;
+        assert!(
+            !cluster
+                .read_all_logs()
+                .contains("did not finish within handler_timeout"),
+            "the finished handler has timed out"
+        );
+        response.ok().filter(|response| response.status == 200)
+    });
+    assert_eq!(response.await.parse_json(), "expected");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the finished handler has timed out")]
+async fn known_issue_return_value_is_sent_after_a_write_to_a_new_one_way_socket() {
+    check_result_after_write("net.connect(8002, '127.0.0.1').write('line')").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the finished handler has timed out")]
+async fn known_issue_return_value_is_sent_after_a_write_to_a_one_way_socket_with_a_reader() {
+    check_result_after_write("logSocket.on('data', () => {}).write('line')").await;
+}
+
+/// `handler` gives "expected" as its result, after 20 s if the payload has `waits`.
+async fn check_delayed_callback(handler: &str) {
+    let cluster = Cluster::start_default().await;
+    let settings = "runtime = 'node'\nhandler = 'index.handler'\nclone_check.enabled = false\n\
+        handler_timeout = '60s'";
+    let server = "net.createServer((socket) => socket.unref().on('data', () => {
+        socket.write('expe');
+        setTimeout(() => socket.end('cted'), 20e3).unref();
+    })).listen(8004, '127.0.0.1').unref()";
+    let source = format!("{PRELUDE}{handler};\n{server};");
+    (try_deploy_files(&cluster, settings, &[("index.js", &source)]).await).assert_success();
+    let response = invoke_until_answered(&cluster, "inline", json!({"waits": true})).await;
+    assert!(response.is_acknowledged(), "{response:?}");
+    assert_eq!(
+        response.parse_json(),
+        "expected",
+        "the result precedes the callback"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result precedes the callback")]
+async fn known_issue_callback_that_waits_for_the_rest_of_a_reply_gives_the_result() {
+    let handler = "async (e, context) => {
+        if (!e.waits) return 'expected';
+        let text = '';
+        const socket = net.connect(8004, '127.0.0.1').on('data', (data) => { text += data; });
+        socket.on('end', () => context.succeed(text)).write('text');
+    }";
+    check_delayed_callback(handler).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result precedes the callback")]
+async fn known_issue_callback_of_a_long_timer_behind_a_wrapper_gives_the_result() {
+    let handler = "((handler) => async (...all) => handler(...all))(
+        (e, c, callback) => { setTimeout(callback, e.waits ? 20e3 : 0, null, 'expected'); })";
+    check_delayed_callback(handler).await;
 }

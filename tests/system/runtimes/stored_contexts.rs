@@ -6,7 +6,7 @@ use super::try_deploy_files;
 use crate::harness::Cluster;
 use crate::sql::invoke_until_answered;
 
-/// A request with `starts` fails. Its work waits for the context of the worker's next request.
+/// A request with `starts` fails unless it has `commits`. Its work waits for the context of the worker's next request.
 const PYTHON_SOURCE: &str = "import asyncio, concurrent.futures, queue, threading, clonesafe
 loop, executor, jobs = asyncio.new_event_loop(), concurrent.futures.ThreadPoolExecutor(1), queue.Queue()
 has_context, is_done, state = threading.Event(), threading.Event(), {}
@@ -29,6 +29,8 @@ def handler(event, context):
     if kind := event.get('starts'):
         state['kind'] = kind
         STARTERS[kind]()
+        if 'commits' in event:
+            return False
         raise ValueError
     if state:
         state['context'] = context
@@ -47,6 +49,7 @@ public class Main {
         if (event.containsKey("starts")) {
             Runnable job = () -> new clonesafe.Ledger().stageEntries(nextContext.join(), List.of("late"));
             work = event.get("starts").equals("future") ? executor.submit(job) : CompletableFuture.completedFuture(1);
+            if (event.containsKey("commits")) return false;
             throw new IllegalStateException();
         }
         if (work != null) {
@@ -57,11 +60,16 @@ public class Main {
     }
 }"#;
 
-async fn check_late_work(settings: &str, file: (&str, &str), kinds: &[&str]) {
+async fn start_cluster(settings: &str, file: (&str, &str)) -> Cluster {
     let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     let settings =
         format!("{settings}\nhedge = false\nidle_timeout = '1h'\nclone_check.enabled = false");
     (try_deploy_files(&cluster, &settings, &[file]).await).assert_success();
+    cluster
+}
+
+async fn check_late_work(settings: &str, file: (&str, &str), kinds: &[&str]) {
+    let cluster = start_cluster(settings, file).await;
     for kind in [kinds, &["nothing"]].concat() {
         let failure = invoke_until_answered(&cluster, "inline", json!({"starts": kind})).await;
         assert!(failure.is_function_error(), "{kind}: {failure:?}");
@@ -83,4 +91,28 @@ async fn python_worker_serves_after_a_failure_only_without_late_work() {
 async fn java_worker_serves_after_a_failure_only_without_late_work() {
     let settings = "runtime = 'java'\nhandler = 'Main'";
     check_late_work(settings, ("Main.java", JAVA_SOURCE), &["future"]).await;
+}
+
+async fn check_work_after_commit(settings: &str, file: (&str, &str)) {
+    let cluster = start_cluster(settings, file).await;
+    for payload in [json!({"starts": "future", "commits": ""}), json!({})] {
+        let response = invoke_until_answered(&cluster, "inline", payload).await;
+        assert!(response.is_acknowledged(), "{response:?}");
+    }
+    let entry_count = cluster.count_ledger_entries().await;
+    assert_eq!(entry_count, 0, "the next request has committed the entry");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the next request has committed the entry")]
+async fn known_issue_work_of_a_committed_python_handler_stages_nothing_later() {
+    let settings = "runtime = 'python'\nhandler = 'app.handler'";
+    check_work_after_commit(settings, ("app.py", PYTHON_SOURCE)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the next request has committed the entry")]
+async fn known_issue_work_of_a_committed_java_handler_stages_nothing_later() {
+    let settings = "runtime = 'java'\nhandler = 'Main'";
+    check_work_after_commit(settings, ("Main.java", JAVA_SOURCE)).await;
 }

@@ -121,3 +121,19 @@ async fn signal_from_a_routine_to_a_connection_commits_nothing() {
     let steps = json!([["a", "query", "SELECT cancel(5000000)"]]);
     assert_eq!(run_program(&cluster, steps).await, json!(["f"]));
 }
+
+/// The server reports the call only in a warning.
+#[tokio::test]
+#[should_panic(expected = "the invocation has committed")]
+async fn known_issue_signal_from_a_routine_that_hides_warnings_commits_nothing() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script = "SET ROLE fn_sql_programs; CREATE FUNCTION cancel(pid integer) RETURNS boolean
+        SET client_min_messages = error RETURN pg_cancel_backend(pid)";
+    execute_script(&cluster, script).await;
+    let first_connection_pid = 1 << 30;
+    let statement = format!("SELECT cancel({first_connection_pid})");
+    let steps = json!([["a", "query", insert_item("a")], ["b", "query", statement]]);
+    let response = invoke_program(&cluster, &steps).await;
+    let items = take_program_items(&cluster).await;
+    assert_eq!(items, [""; 0], "the invocation has committed: {response:?}");
+}

@@ -79,6 +79,23 @@ async fn write_notification_or_session_lock_of_a_hook_fails() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the notification was dropped without an error")]
+async fn known_issue_notification_of_a_hook_fails_if_its_routine_raises_client_min_messages() {
+    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let script =
+        format!("{ROUTINES_SQL}; ALTER FUNCTION announce SET client_min_messages = warning");
+    execute_script(&cluster, &script).await;
+    let steps = json!([["a", "query", "SELECT announce(true)"], ["a", "close"]]);
+    deploy_with_steps(&cluster, "HOOK_STEPS", steps).await;
+    let results = run_program(&cluster, json!([])).await;
+    assert_ne!(
+        results[0], "1",
+        "the notification was dropped without an error"
+    );
+    assert_eq!(results[0], "error 25006");
+}
+
+#[tokio::test]
 async fn session_lock_fails_a_read_only_if_it_is_kept() {
     let source = r#"import psycopg
 connection = psycopg.connect(autocommit=True)

@@ -103,6 +103,26 @@ async fn two_restores_of_one_backup_repeat_no_value_of_a_sequence() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the sequence has repeated a lost value")]
+async fn known_issue_sequence_that_was_granted_after_the_backup_repeats_no_value() {
+    let (mut server, _) = create_sequences().await;
+    server.shut_down_server();
+    let backup = Member::prepare_directory(Some(&server));
+    let grant = "GRANT USAGE ON public.unrelated TO fn_pay";
+    let sql = server.start_server().await;
+    sql.execute_script(grant).await;
+    let lost_value = get_next_value(&sql, "public.unrelated").await;
+    server.shut_down_server();
+    server.replace_disk(&backup);
+    let sql = server.start_server().await;
+    sql.execute_script("CALL clonesafe.accept_restore(false)")
+        .await;
+    sql.execute_script(grant).await;
+    let value = get_next_value(&sql, "public.unrelated").await;
+    assert_ne!(value, lost_value, "the sequence has repeated a lost value");
+}
+
+#[tokio::test]
 async fn no_sequence_continues_from_a_clock_that_is_behind() {
     let (_server, sql) = create_sequences().await;
     let statement = "UPDATE clonesafe.cluster_identity SET reported_restore_us = clonesafe.get_unix_time_us() + 1e12";
