@@ -1,7 +1,7 @@
 //! An election of all three members, one of whose servers gives no position.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::cluster::{Cluster, POLLER, connect_database, find_primary};
 use crate::writer::start_writing;
 
-/// Longer than the start of the servers, and the election that follows.
+/// Longer than the start of the servers without their syncs after a crash, and the election that follows.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(12);
 
 /// Restarts all members, and gives the member `index` the `settings`.
@@ -64,10 +64,26 @@ pub async fn wait_for_server(cluster: &Cluster, index: usize) {
     POLLER.wait_until("the server", is_available).await;
 }
 
+/// Returns whether the server of the member `index` is syncing each file of its data directory after a crash.
+fn is_syncing_data(cluster: &Cluster, index: usize) -> bool {
+    let log = cluster.read_log(index);
+    log.rfind("database system was interrupted") > log.rfind("entering standby mode")
+}
+
+/// Asserts that a primary is elected within [`OBSERVATION_PERIOD`], in which no server's sync counts.
 pub async fn assert_election(cluster: &Cluster) {
-    let election = cluster.wait_for_statuses("a primary", find_primary);
-    let result = tokio::time::timeout(OBSERVATION_PERIOD, election).await;
-    assert!(result.is_ok(), "no primary was elected");
+    let (mut counted_duration, mut poll_time) = (Duration::ZERO, Instant::now());
+    let is_expired = async || {
+        let interval = std::mem::replace(&mut poll_time, Instant::now()).elapsed();
+        if !(0..MEMBER_COUNT).any(|index| is_syncing_data(cluster, index)) {
+            counted_duration += interval;
+        }
+        counted_duration > OBSERVATION_PERIOD
+    };
+    tokio::select! {
+        _ = cluster.wait_for_statuses("a primary", find_primary) => {}
+        () = POLLER.wait_until("the servers' syncs", is_expired) => panic!("no primary was elected"),
+    }
 }
 
 /// No other member has the last acknowledged commits.
