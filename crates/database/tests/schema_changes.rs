@@ -5,8 +5,10 @@ use std::time::Duration;
 use clonesafe_database::{Database, DatabaseError, Keys, parameters};
 use clonesafe_postgres::TemporaryServer;
 use clonesafe_protocol::keys::{KeyError, KeyPurpose, KeyRing, RootKeys};
+use clonesafe_test_support::Poller;
 
 const TIMEOUT: Duration = Duration::from_secs(90);
+const POLLER: Poller = Poller::new(Duration::from_secs(60), Duration::from_millis(10));
 
 #[tokio::test]
 async fn pool_runs_no_statement_on_a_database_whose_ring_lacks_its_keys() {
@@ -27,11 +29,18 @@ async fn pool_runs_no_statement_on_a_database_whose_ring_lacks_its_keys() {
         .await
         .unwrap();
     // A restore ends every connection.
-    let sql = "SELECT pg_terminate_backend($1, 60000)";
+    // With a timeout, the server polls the PID, and fails if another user's process has reused it.
+    let sql = "SELECT pg_terminate_backend($1)";
     administrator
         .query_rows(sql, parameters![backend_pid], TIMEOUT)
         .await
         .unwrap();
+    let has_exited = async || {
+        let sql = "SELECT FROM pg_stat_activity WHERE pid = $1";
+        let rows = administrator.query_rows(sql, parameters![backend_pid], TIMEOUT);
+        rows.await.unwrap().is_empty()
+    };
+    POLLER.wait_until("the backend's exit", has_exited).await;
 
     let error = keys.wait_for_failure().await;
     assert!(

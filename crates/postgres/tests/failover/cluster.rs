@@ -250,15 +250,7 @@ impl Cluster {
     /// Stops a standby and ends its stream, so that it finds no further WAL in its socket.
     pub async fn isolate_standby(&self, index: usize, primary_index: usize) {
         self.signal_member(index, Signal::STOP);
-        let statement = format!(
-            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_replication \
-             WHERE application_name = 'member_{index}'"
-        );
-        self.connect_member(primary_index)
-            .await
-            .batch_execute(&statement)
-            .await
-            .expect("terminate");
+        terminate_wal_senders(&self.connect_member(primary_index).await, index).await;
     }
 
     pub async fn connect_member(&self, index: usize) -> Client {
@@ -367,6 +359,21 @@ pub fn find_primary(statuses: &Statuses) -> Option<usize> {
     let terms =
         (0..MEMBER_COUNT).filter_map(|index| Some((get_term(statuses[index].as_ref()?)?, index)));
     terms.max().map(|(_, index)| index)
+}
+
+/// Terminates the WAL senders of the member `standby_index` on the server of `client`, and waits for their exit.
+pub async fn terminate_wal_senders(client: &Client, standby_index: usize) {
+    // With a timeout, the server polls each PID, and fails if another user's process has reused one.
+    let query = format!(
+        "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_replication \
+         WHERE application_name = 'member_{standby_index}'"
+    );
+    let rows = client.query(&query, &[]).await.expect("terminate");
+    let pids: Vec<i32> = rows.iter().map(|row| row.get(0)).collect();
+    // Unlike pg_stat_activity, this function is not cached for the transaction.
+    let query = "SELECT FROM pg_stat_get_wal_senders() WHERE pid = ANY ($1)";
+    let have_exited = async || client.execute(query, &[&pids]).await.expect("query") == 0;
+    POLLER.wait_until("the senders' exit", have_exited).await;
 }
 
 pub async fn connect_database(url: &str) -> Result<Client, tokio_postgres::Error> {

@@ -6,7 +6,7 @@ use clonesafe_postgres::MEMBER_COUNT;
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
-use crate::cluster::{Cluster, POLLER, Statuses, find_primary};
+use crate::cluster::{Cluster, POLLER, Statuses, find_primary, terminate_wal_senders};
 use crate::damaged_files::query_text;
 use crate::missing_position::{assert_election, wait_for_server};
 use crate::writer::start_writing;
@@ -222,18 +222,13 @@ async fn standby_that_does_not_tell_its_flushed_lsn_votes_only_among_all_three()
 async fn primary_whose_commit_holds_a_catalog_lock_restarts_for_a_standby_with_that_lock() {
     let (mut cluster, writer, [primary, locked, restarted]) = start_writing("").await;
     let client = cluster.connect_member(primary).await;
-    let query = format!(
-        "SELECT pid::text FROM pg_stat_replication WHERE application_name = 'member_{locked}'"
-    );
-    let sender_pid = query_text(&client, &query).await;
     cluster.kill_member(restarted);
     client
         .batch_execute("BEGIN; CREATE TABLE unreplicated (); LOCK pg_authid")
         .await
         .unwrap();
     wait_for_replay(&client, 1).await;
-    let statement = format!("SELECT pg_terminate_backend({sender_pid}, 60000)");
-    client.batch_execute(&statement).await.unwrap();
+    terminate_wal_senders(&client, locked).await;
     tokio::spawn(async move { client.batch_execute("COMMIT").await });
     cluster
         .wait_for_reason(locked, "accepts no connection")
