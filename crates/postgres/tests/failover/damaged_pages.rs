@@ -32,7 +32,7 @@ impl Scenario {
         let statement =
             "CREATE TABLE balance WITH (autovacuum_enabled = off) AS SELECT 1 AS amount";
         client.batch_execute(statement).await.unwrap();
-        // Vacuum creates no visibility map while an older transaction of the writer is open.
+        // While an older transaction of the writer is open, vacuum sets no bit, and so no standby gets a `_vm` file.
         let is_all_visible = async || {
             client.batch_execute("VACUUM FREEZE balance").await.unwrap();
             let query = "SELECT relallvisible::text FROM pg_class WHERE relname = 'balance'";
