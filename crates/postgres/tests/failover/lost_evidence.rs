@@ -129,6 +129,8 @@ async fn standby_whose_data_fails_each_session_is_rebuilt() {
         client.batch_execute(statement).await.unwrap();
     }
     scenario.assert_amount_on_all_members("1").await;
+    // A slow shutdown ends without a restartpoint, and replay would then repair the file.
+    scenario.run_checkpoints().await;
     stop_members(&mut scenario.cluster, &[standby]);
     overwrite_file(&path, &old_contents);
     scenario.cluster.start_member(standby);
