@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use clonesafe_postgres::MEMBER_COUNT;
+use clonesafe_postgres::{MEMBER_COUNT, read_postmaster_pid};
 use rustix::process::Signal;
 use tokio_postgres::Client;
 
@@ -192,8 +192,13 @@ async fn stopped_cluster_is_upgraded_and_rebuilds_only_its_damaged_standby() {
         let statements = "SELECT pg_switch_wal(); INSERT INTO payments VALUES (0)";
         client.batch_execute(statements).await.unwrap();
     }
+    // The agent would abandon a slow shutdown checkpoint, and the server would then need the removed file.
+    cluster.signal_agent(indexes[0], Signal::STOP);
     stop_members(&mut cluster, &indexes[1..]);
-    stop_members(&mut cluster, &indexes[..1]);
+    cluster.signal_postmaster(indexes[0], Signal::INT);
+    let is_shut_down = async || read_postmaster_pid(&cluster.get_directory(indexes[0])).is_none();
+    POLLER.wait_until("the shutdown", is_shut_down).await;
+    cluster.kill_member(indexes[0]);
     fs::remove_file(
         cluster
             .get_directory(indexes[0])
