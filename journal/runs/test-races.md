@@ -92,9 +92,27 @@ The test now waits three times for two ticks and for the lock that a pass holds.
 ## An election's limit includes the servers' start
 
 `members_restart_with_fewer_worker_processes` failed once in the whole suite, while several builds and clusters saturated the same disk. Its members' logs show that PostgreSQL needed 8.4 s to sync
-each data directory at the start, which the 12 s of `assert_election` include. The election had begun 1 s after that. The test is unchanged, so it and the others with that limit can fail on such a disk.
+each data directory at the start, which the 12 s of `assert_election` include. The election had begun 1 s after that.
+The 12 s now exclude the time in which a server's log shows that sync, and nothing else. With a delay of 12 ms on average in each `fsync`, a restart of all members failed the old assertion and passed the new one.
 
 ## A visibility map needs the end of older transactions
 
-`old_visibility_map_is_removed_from_a_stopped_and_from_a_running_member` failed once in its setup, because the table had no visibility map. Vacuum creates none while a transaction that precedes
-the table's row is open, as one of the test's writer can be. The setup now repeats the vacuum until the page is all-visible. The faults and assertions are unchanged.
+`old_visibility_map_is_removed_from_a_stopped_and_from_a_running_member` failed once in its setup, because a standby had no `_vm` file for the table. Vacuum sets no bit while a transaction that precedes
+the table's row is open, as one of the test's writer can be. The primary then has an empty map, but only the WAL record of a bit creates a standby's. The setup now repeats the vacuum until the page is
+all-visible. The faults and assertions are unchanged, and the test passed 10 runs at a load average of about 280.
+
+## A terminated backend's PID can be reused
+
+`pg_terminate_backend` with a timeout polls the PID every 100 ms, and fails if another user's process has it by then. That [failed a system test](../bugs/160-one-stall-refuses-a-deploy.md) on a machine
+with 32,768 PIDs. `isolate_standby` and two other tests had the same call. They now wait until the backend's row is gone.
+
+## A shutdown need not be clean
+
+An agent abandons a clean shutdown after 5 s. All 21 tests that call `stop_members` ran with the checkpointer stopped, which forces that. Two assumed a clean shutdown:
+
+| Test | After an abandoned shutdown | Change |
+|---|---|---|
+| `standby_whose_data_fails_each_session_is_rebuilt` | Replay starts before the `REINDEX` and repairs the reverted file, so the standby rightly keeps its data. | It waits for the restartpoint first. |
+| `stopped_cluster_is_upgraded_and_rebuilds_only_its_damaged_standby` | The primary needs the segment that the test removes, so two members are damaged. The other one won the election unconfirmed, which is a known issue. | It pauses the primary's agent, and waits for the server's own shutdown. |
+
+Their faults and assertions are unchanged.
