@@ -10,6 +10,14 @@ from harness import Cluster, run_command, run_script
 ERASURE_TIMEOUT_S = 75
 
 
+def is_chunk(path):
+    # On a full file system, the gateway deletes a chunk before it writes the tombstone.
+    try:
+        return path.stat().st_size > 1000
+    except FileNotFoundError:
+        return False
+
+
 def run_scenario(is_control):
     with Cluster(host_count=1, service_count=1) as cluster:
         store, image = cluster.directory / "store", cluster.directory / "store.image"
@@ -29,7 +37,7 @@ def run_scenario(is_control):
                             os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
 
         def count_chunks():
-            return sum(path.stat().st_size > 1000 for path in (store / "objects").iterdir())
+            return sum(map(is_chunk, (store / "objects").iterdir()))
 
         first_count = count_chunks()
         cluster.run_client("delete", "retired")
