@@ -23,12 +23,18 @@ def send_request(method, url, body=None):
     return OPENER.open(urllib.request.Request(url, body, {"Content-Type": "application/octet-stream"}, method=method), timeout=10).read()
 
 
+def reserve_port():
+    """Returns a bound socket that does not listen. The kernel assigns its port to no other socket, but the server can bind it."""
+    reservation = socket.socket()
+    reservation.bind(("127.0.0.1", 0))
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return reservation
+
+
 @contextlib.contextmanager
 def start_server(directory):
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in PORT_OPTIONS]
-    ports = [listener.getsockname()[1] for listener in sockets]
-    for listener in sockets:
-        listener.close()
+    reservations = [reserve_port() for _ in PORT_OPTIONS]
+    ports = [reservation.getsockname()[1] for reservation in reservations]
     arguments = [
         WEED_BINARY,
         "server",
