@@ -43,7 +43,7 @@ async fn check_drivers(cluster: &Cluster, function_name: &str, drivers: &[&str])
 
 #[tokio::test]
 async fn python_drivers_commit_in_new_and_reused_workers() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     cluster
         .deploy_directory("tests/functions/sql-drivers", &[])
         .await;
@@ -63,7 +63,7 @@ async fn python_drivers_commit_in_new_and_reused_workers() {
 
 #[tokio::test]
 async fn rust_drivers_commit_in_new_and_reused_workers() {
-    let cluster = Cluster::start_default().await;
+    let cluster = Cluster::start_with_faults(&["extend_ready_grace_period"]).await;
     deploy_rust_function(&cluster, "hedge = false").await;
     check_drivers(&cluster, "sql-rust", &["sqlx", "tokio-postgres"]).await;
 }

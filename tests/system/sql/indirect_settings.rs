@@ -151,7 +151,7 @@ async fn routine_cannot_remove_a_setting_of_the_handshake() {
 
 #[tokio::test]
 async fn worker_whose_connection_may_have_a_setting_of_a_routine_is_not_reused() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster_with_worker_reuse().await;
     let script = format!("SET ROLE fn_sql_programs; {SESSION_ROUTINES_SQL}");
     execute_script(&cluster, &script).await;
     let call = json!(["a", "query", "SELECT set_tenant('x')"]);

@@ -90,6 +90,13 @@ pub(super) async fn start_program_cluster(builder: ClusterBuilder) -> Cluster {
     cluster
 }
 
+/// The host responds only once the worker is ready or has terminated, so the next request gets a
+/// surviving worker. It would otherwise wait for 50 ms at most.
+pub(super) async fn start_cluster_with_worker_reuse() -> Cluster {
+    let builder = Cluster::create_builder().inject_faults(&["extend_ready_grace_period"]);
+    start_program_cluster(builder).await
+}
+
 pub(super) async fn invoke_program(cluster: &Cluster, steps: &Value) -> Response {
     invoke_until_answered(cluster, PROGRAM_FUNCTION, json!({"steps": steps})).await
 }

@@ -17,7 +17,7 @@ async fn assert_invocations(cluster: &Cluster, invocations: &[Value]) {
 
 #[tokio::test]
 async fn settings_last_as_on_a_server_and_are_reported() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster_with_worker_reuse().await;
     let first = json!([
         [
             [
@@ -89,7 +89,7 @@ async fn settings_last_as_on_a_server_and_are_reported() {
 
 #[tokio::test]
 async fn open_block_that_has_only_read_continues_in_the_next_invocation() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster_with_worker_reuse().await;
     let first = json!([
         [["b", "query", "BEGIN; SELECT get_balance(1)"], "100"],
         [["a", "query", format!("BEGIN; {}", insert_item("a"))], ""],
@@ -188,7 +188,7 @@ async fn cancelled_statement_is_rolled_back() {
 
 #[tokio::test]
 async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migration() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster_with_worker_reuse().await;
     let execute = |formats: Value| {
         json!([
             "a",
@@ -226,7 +226,7 @@ async fn statement_that_was_described_as_a_portal_is_not_misread_after_a_migrati
 /// The endpoint finds the new result type only after the statement has run.
 #[tokio::test]
 async fn write_that_a_driver_prepares_again_after_a_migration_applies_once() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster_with_worker_reuse().await;
     let text = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance";
     let (bind, execute) = (
         |name| json!(["bind", "", name, [], []]),
@@ -257,7 +257,7 @@ async fn write_that_a_driver_prepares_again_after_a_migration_applies_once() {
 
 #[tokio::test]
 async fn worker_terminates_if_its_writes_are_rolled_back() {
-    let cluster = start_program_cluster(Cluster::create_builder()).await;
+    let cluster = start_cluster_with_worker_reuse().await;
     let unbalanced = "SET app.tenant = 'x'; INSERT INTO postings (amount, tenant) VALUES (1, 'x')";
     for (text, raises, is_terminated) in [
         (insert_item("a").as_str(), false, false),
