@@ -188,6 +188,73 @@ async fn go_uuid_node_is_reseeded_or_else_refused() {
         .assert_failure("a `Gen` of gofrs/uuid");
 }
 
+/// The module has only the names and the variable by which the library is recognized.
+#[tokio::test]
+async fn go_uuid_node_variable_is_reseeded_unless_constant() {
+    let library = r#"package uuid
+    import "crypto/rand"
+    var node [6]byte
+    //go:noinline
+    func setNodeInterface() { rand.Read(node[:]) }
+    func SetConstantNode() { node[0] = 1 }
+    func GetNode() [6]byte {
+        if node == [6]byte{} { setNodeInterface() }
+        return node
+    }"#;
+    let cluster = Cluster::start_default().await;
+    let module = ["github.com/google/uuid", library];
+    let call = "library.GetNode()";
+    for code in [[call; 2], ["", call]] {
+        (try_deploy_go_program(&cluster, module, code).await).assert_success();
+        assert_rows_are_distinct(&cluster, 1).await;
+    }
+    let code = ["library.SetConstantNode()", call];
+    (try_deploy_go_program(&cluster, module, code).await).assert_success();
+    let rows = (cluster.collect_clone_values("inline", "{}", CLONE_COUNT)).await;
+    assert_eq!(rows["value"].len(), 1, "{rows:?}");
+}
+
+/// The function by which the library is recognized refers to two variables.
+#[tokio::test]
+async fn go_uuid_node_at_unknown_address_is_refused_only_if_linked() {
+    let library = r#"package uuid
+    import "crypto/rand"
+    var nodes, otherNodes [6]byte
+    //go:noinline
+    func setNodeInterface() { rand.Read(nodes[:]); rand.Read(otherNodes[:]) }
+    func NewUUID() [6]byte { setNodeInterface(); return nodes }
+    func NewRandom() (id [16]byte) { rand.Read(id[:]); return }"#;
+    let cluster = Cluster::start_default().await;
+    let module = ["github.com/google/uuid", library];
+    (try_deploy_go_program(&cluster, module, ["library.NewRandom()"; 2]).await).assert_success();
+    (try_deploy_go_program(&cluster, module, ["library.NewUUID()"; 2]).await)
+        .assert_failure("google/uuid whose node ID has an unknown address");
+}
+
+/// The module has only the names and the layout by which version 1.2.0 is recognized.
+#[tokio::test]
+async fn go_uuid_node_of_satori_is_reseeded() {
+    let library = r#"package uuid
+    import ("crypto/rand"; "sync"; "time")
+    type generator struct {
+        once sync.Once
+        mutex sync.Mutex
+        lastTime uint64
+        state [8]byte
+    }
+    var Default interface { NewV1() [8]byte } = &generator{}
+    func (instance *generator) NewV1() [8]byte {
+        instance.once.Do(func() { rand.Read(instance.state[:]) })
+        instance.lastTime = 122192928000000000 + uint64(time.Now().UnixNano() / 100)
+        return instance.state
+    }"#;
+    let cluster = Cluster::start_default().await;
+    let module = ["github.com/satori/go.uuid", library];
+    (try_deploy_go_program(&cluster, module, ["library.Default.NewV1()"; 2]).await)
+        .assert_success();
+    assert_rows_are_distinct(&cluster, 1).await;
+}
+
 /// Each class has only the fields by which a version of the library is recognized.
 #[tokio::test]
 async fn java_object_ids_are_distinct_also_from_compiled_code() {

@@ -25,11 +25,8 @@ const UUID_REMEDY: &str = "Use IDs from crypto/rand, such as those of `uuid.New`
 const OBJECT_ID_REMEDY: &str = "Give each document an `_id` from crypto/rand";
 
 pub(super) fn find_refusals(memory: &File, program: &Program) -> Vec<Generator> {
-    let names = program.read_function_names(memory).unwrap_or_default();
-    let is_linked =
-        |name: &str| memchr::memmem::find(&names, format!("{name}\0").as_bytes()).is_some();
     (FUNCTIONS.into_iter())
-        .filter(|(name, _)| is_linked(name))
+        .filter(|(name, _)| program.has_function(memory, format!("{name}\0").as_bytes()))
         .map(|(name, remedy)| {
             let name = name.trim_start_matches('/');
             Generator::create_refusal(format!(

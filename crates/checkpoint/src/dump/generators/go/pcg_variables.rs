@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 
-use super::program::{Program, read_bytes};
+use super::program::{LOAD_ADDRESS_OPCODE, LOAD_OPCODE, Program, decode_reference, read_bytes};
 use crate::dump::generators::{Generator, MAX_GENERATOR_COUNT, read_word};
 use crate::dump::modules::Modules;
 
@@ -18,9 +18,6 @@ const MAX_DISTANCE_BEFORE: usize = 48;
 const MAX_DISTANCE_AFTER: usize = 24;
 /// The low word of the multiplier, which is an operand wherever `Uint64` is inlined.
 const MULTIPLIER: [u8; 8] = 0x4385_df64_9fcc_f645_u64.to_le_bytes();
-const CALL_OPCODE: u8 = 0xe8;
-const LOAD_OPCODE: u8 = 0x8b;
-const LOAD_ADDRESS_OPCODE: u8 = 0x8d;
 
 /// Returns the address of each state, and its refusal. `pcg_addresses` are those of the type's
 /// method tables and of its `Uint64`.
@@ -65,16 +62,4 @@ pub(super) fn find_refusals(
         .filter_map(create_refusal)
         .take(MAX_GENERATOR_COUNT)
         .collect()
-}
-
-/// Returns the opcode and the target of the instruction at `offset`, if it has a relative operand.
-fn decode_reference(code: &[u8], code_address: u64, offset: usize) -> Option<(u8, u64)> {
-    let (opcode, operand_offset) = match *code.get(offset..)? {
-        [CALL_OPCODE, ..] => (CALL_OPCODE, offset + 1),
-        [0x48 | 0x4c, opcode, mode, ..] if mode & 0xc7 == 5 => (opcode, offset + 3),
-        _ => return None,
-    };
-    let displacement = i32::from_le_bytes(*code[operand_offset..].first_chunk()?);
-    let end_address = code_address + operand_offset as u64 + 4;
-    Some((opcode, end_address.checked_add_signed(displacement.into())?))
 }

@@ -1,5 +1,6 @@
 //! Reads a Go program's version and its function table, which stripping keeps.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
@@ -18,6 +19,9 @@ const VERSION_OFFSET: usize = 33;
 const TABLE_HEADER: u64 = 0x0801_0000_ffff_fff1;
 const MAX_TABLE_LENGTH: u64 = 256 << 20;
 const FORCED_COLLECTION_PERIOD_NS: u64 = 120_000_000_000;
+const CALL_OPCODE: u8 = 0xe8;
+pub(super) const LOAD_OPCODE: u8 = 0x8b;
+pub(super) const LOAD_ADDRESS_OPCODE: u8 = 0x8d;
 
 pub(in crate::dump) fn is_supported_program(modules: &Modules, module: ModuleIndex) -> bool {
     let minor_version = modules.inspect_file(module, |file| {
@@ -41,12 +45,14 @@ pub(super) struct Program {
     pub scalar_variables: Range<u64>,
     /// The package-level variables that have pointers, with and without an initial value.
     pub pointer_variables: [Range<u64>; 2],
+    /// The package-level variables that have neither an initial value nor a pointer.
+    zeroed_scalar_variables: Range<u64>,
 }
 
 impl Program {
     pub fn find_in_module(memory: &File, modules: &Modules, module: ModuleIndex) -> Option<Self> {
         let mut program = None;
-        let visit = |_, words: [u64; 30]| {
+        let visit = |_, words: [u64; 32]| {
             // The header's address is followed by six slices whose capacity is their length.
             let is_slice = |slice: &[u64]| slice[0] > words[0] && slice[1] == slice[2];
             if words[1..19].chunks(3).all(is_slice)
@@ -62,6 +68,7 @@ impl Program {
                     scalar_variables: align_range(words[24], words[25]),
                     pointer_variables: [26, 28]
                         .map(|index| align_range(words[index], words[index + 1])),
+                    zeroed_scalar_variables: words[30]..words[31],
                 });
             }
         };
@@ -86,6 +93,30 @@ impl Program {
         read_bytes(memory, &self.function_names)
     }
 
+    /// Returns whether the linker has kept a function whose name ends with `name`, which has a NUL.
+    pub fn has_function(&self, memory: &File, name: &[u8]) -> bool {
+        (self.read_function_names(memory))
+            .is_some_and(|names| memchr::memmem::find(&names, name).is_some())
+    }
+
+    /// Returns the targets of the instructions with `opcode` in the function `name`.
+    pub fn list_references(&self, memory: &File, name: &[u8], opcode: u8) -> BTreeSet<u64> {
+        let code_range = self.find_function(memory, name).unwrap_or_default();
+        let code = read_bytes(memory, &code_range).unwrap_or_default();
+        (0..code.len())
+            .filter_map(|offset| decode_reference(&code, code_range.start, offset))
+            .filter_map(|(found_opcode, target)| (found_opcode == opcode).then_some(target))
+            .collect()
+    }
+
+    /// Returns the address of a variable that has neither an initial value nor a pointer, if it is
+    /// the only such operand of the instructions with `opcode` in the function `name`.
+    pub fn find_scalar_operand(&self, memory: &File, name: &[u8], opcode: u8) -> Option<u64> {
+        let mut addresses = (self.list_references(memory, name, opcode).into_iter())
+            .filter(|address| self.zeroed_scalar_variables.contains(address));
+        addresses.next().filter(|_| addresses.next().is_none())
+    }
+
     pub fn find_function(&self, memory: &File, name: &[u8]) -> Option<Range<u64>> {
         let names = self.read_function_names(memory)?;
         let table = read_bytes(memory, &self.function_table)?;
@@ -107,4 +138,16 @@ pub(super) fn read_bytes(memory: &File, range: &Range<u64>) -> Option<Vec<u8>> {
     let mut bytes = vec![0; length.try_into().ok()?];
     memory.read_exact_at(&mut bytes, range.start).ok()?;
     Some(bytes)
+}
+
+/// Returns the opcode and the target of the instruction at `offset`, if it has a relative operand.
+pub(super) fn decode_reference(code: &[u8], code_address: u64, offset: usize) -> Option<(u8, u64)> {
+    let (opcode, operand_offset) = match *code.get(offset..)? {
+        [CALL_OPCODE, ..] => (CALL_OPCODE, offset + 1),
+        [0x48 | 0x4c, opcode, mode, ..] if mode & 0xc7 == 5 => (opcode, offset + 3),
+        _ => return None,
+    };
+    let displacement = i32::from_le_bytes(*code[operand_offset..].first_chunk()?);
+    let end_address = code_address + operand_offset as u64 + 4;
+    Some((opcode, end_address.checked_add_signed(displacement.into())?))
 }
