@@ -47,9 +47,6 @@ macro_rules! define_known_issues {
 }
 
 define_known_issues! {
-    known_issue_second_cell_restore_loses_payouts: "clients/second_cell_restore_loses_payouts",
-    known_issue_longer_chain_repeats_payouts: "clients/longer_chain_repeats_payouts",
-    known_issue_stale_page_replaces_a_page_of_zeros: "core/stale_page_replaces_zeroed_extension",
     known_issue_primary_with_a_reverted_filenode_map_stays: "core/primary_with_reverted_filenode_map_stays",
     known_issue_copy_to_a_program_on_a_standby_stops_commits: "database/standby_copy_to_program",
 }
