@@ -171,7 +171,7 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 112 | [A brief clearing of `synchronous_standby_names` lost acknowledged commits](bugs/112-brief-clearing-of-standbys.md) | Fixed |
 | 113 | [A staged call gave its target a second placement](bugs/113-second-placement.md) | Fixed |
 | 114 | [One cell's restore damaged the others](bugs/114-restore-damages-other-cells.md) | Fixed |
-| 115 | [Calls between cells were lost or repeated](bugs/115-calls-between-cells.md) | Fixed, except for bugs 296, 299 and 306 |
+| 115 | [Calls between cells were lost or repeated](bugs/115-calls-between-cells.md) | Fixed, except for the cases in bugs 296, 299 and 306 |
 | 116 | [A trial wrote into the live cluster, and a restore accepted later files](bugs/116-trial-reaches-live-cluster.md) | Fixed |
 | 117 | [`rollback` aborted the gateway](bugs/117-rollback-aborts-gateway.md) | Fixed |
 | 118 | [A late rejection answered the next caller with another card number](bugs/118-node-late-error.md); [A failed Express request's entry committed with the next request](bugs/118-node-late-staging.md); [A GET's thread wrote in the next POST](bugs/118-read-writes-in-next-request.md); [A failed Python or Java handler's thread staged into the next request](bugs/118-stored-context-after-a-failure.md); [SQL that a committed handler did not wait for commits with a later request](bugs/118-unreported-sql.md) | Partly fixed |
@@ -234,7 +234,7 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 175 | [A gateway replaced its valid TLS certificate with an expired one](bugs/175-expired-certificate.md) | Fixed |
 | 176 | [No server started on a PostgreSQL without LZ4](bugs/176-postgresql-without-lz4.md) | Fixed for a single server. A member refuses that build. |
 | 260 | [A server whose control file had reverted lost its later commits](bugs/260-reverted-control-file.md) | Fixed |
-| 261 | [A live node joined a trial restore](bugs/261-live-node-joins-a-trial.md) | Fixed for a node that has its state directory |
+| 261 | [A live node joined a trial restore](bugs/261-live-node-joins-a-trial.md) | Fixed, unless the trial has accepted an empty store |
 | 265 | [The upgrade failed running calls of 0.3.0](bugs/265-upgrade-drops-running-routines.md) | Fixed |
 | 270 | [Each SQL commit read all locks of the server](bugs/270-each-commit-reads-all-locks.md) | Fixed |
 | 275 | [`deploy` refused a Go program that had discarded a time-seeded source](bugs/275-go-discarded-source.md) | Fixed |
@@ -242,7 +242,7 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 277 | [An exception in a handler's `queueMicrotask` callback gave 503](bugs/277-node-microtask-error.md) | Fixed |
 | 278 | [orjson, msgspec and `yaml.safe_dump` raised on a payload's long fraction](bugs/278-serializers-refuse-long-fractions.md) | Fixed for the common serializers |
 | 279 | [A Java class with a Jackson annotation failed each request](bugs/279-jackson-annotations.md) | Fixed |
-| 285 | [A page from before a truncation returns in place of a page of zeros](bugs/285-stale-page-replaces-zeros.md) | Open: a fix needs a distinct entry for pages of zeros |
+| 285 | [A page from before a truncation returned in place of a page of zeros](bugs/285-stale-page-replaces-zeros.md) | Fixed, except for two cases that were found by reading |
 | 286 | [A running primary that fails each new session is not replaced](bugs/286-primary-with-a-reverted-filenode-map.md) | Open, not tried |
 | 287 | [`revoke` turned running requests into function errors and dead letters](bugs/287-revocation-causes-function-errors.md) | Fixed |
 | 290 | [Node failed a handler that computed the successor of a long string ID](bugs/290-string-id-taken-for-a-rounded-integer.md) | Fixed |
@@ -251,13 +251,18 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 293 | [A minified bundle of jsrsasign repeated ECDSA nonces](bugs/293-minified-jsrsasign-repeats-nonces.md) | Fixed |
 | 294, 304 | [Java doubled a list's elements when it read its own output](bugs/294-java-doubles-a-list.md) | Fixed |
 | 295, 300 | [A restored cell served a version on the schema from before its migration](bugs/295-restored-cell-serves-an-older-schema.md) | Fixed for functions that this release has migrated |
-| 296 | [A retry with other messages repeated its call after a restore](bugs/296-shifted-call-repeats.md) | Fixed, except for reordered calls with default IDs |
+| 296 | [A retry with other messages repeated its call after a restore](bugs/296-shifted-call-repeats.md) | Fixed, except for a chain that another request starts, and the cancellation of reordered calls with other payloads |
 | 297 | [A column named `assetValue` made a migration lock all sequences](bugs/297-column-name-locks-all-sequences.md) | Fixed |
 | 298 | [A second restore of cell 0 made a revoked credential valid](bugs/298-second-restore-undoes-revocation.md) | Fixed |
-| 299 | [After restores of two cells in turn, a payout remained only as a dead letter](bugs/299-second-restore-loses-repeated-call.md) | Open |
+| 299 | [After restores of two cells in turn, a payout remained only as a dead letter](bugs/299-second-restore-loses-repeated-call.md) | Fixed, except for a dead letter that can repeat any of several calls |
 | 301 to 303 | [A Node result acknowledged a debit without its credit](bugs/301-node-result-precedes-pending-work.md) | Fixed |
 | 305 | [A reordered chain's payout became a dead letter after a restore](bugs/305-reordered-chain-becomes-dead-letter.md) | Fixed |
-| 306 | [A chain paid twice after a restore if the retry staged one more first call](bugs/306-longer-chain-repeats-call.md) | Open |
+| 306 | [A chain paid twice after a restore if the retry staged one more first call](bugs/306-longer-chain-repeats-call.md) | Fixed, except for a chain through other functions, and trees above 10,000 calls |
+| 307 | [Concurrent deploys could fail behind pyenv's shim](bugs/307-pyenv-shim-fails-concurrent-deploys.md) | Fixed |
+| 310 | [Python and Java rounded long amounts that equal a padded double](bugs/310-amount-equals-a-padded-double.md) | Partly fixed: no rule is exact |
+| 311 | [A Node handler that staged in a compressed WebSocket's callback ran twice](bugs/311-compressed-websocket-runs-twice.md) | Fixed |
+| 312 | [Java refused a `java.sql.Date` as a map key, and Python's adapters have gaps](bugs/312-refused-map-keys.md) | Fixed for Java |
+| 313 | [The migration from 0.3.0 blocks that release's nodes](bugs/313-migration-blocks-old-nodes.md) | Open, not tried |
 
 ## Bugs without a file of their own
 
