@@ -116,3 +116,8 @@ An agent abandons a clean shutdown after 5 s. All 21 tests that call `stop_membe
 | `stopped_cluster_is_upgraded_and_rebuilds_only_its_damaged_standby` | The primary needs the segment that the test removes, so two members are damaged. The other one won the election unconfirmed, which is a known issue. | It pauses the primary's agent, and waits for the server's own shutdown. |
 
 Their faults and assertions are unchanged.
+
+## A stopped replay starts the agent's timer
+
+`timeline_that_forks_before_the_voted_end_is_removed` failed once at a load average of about 280. It stops a standby's startup process, and the agent rightly restarts a server that replays nothing for 10 s.
+The setup took 9 s, so the role `Elected` lasted 1 s and the test missed it. The agent is now paused until the election can begin. The faults and assertions are unchanged, and the negative control still loses rows.

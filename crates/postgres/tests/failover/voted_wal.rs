@@ -78,6 +78,8 @@ async fn trusted_vote_from_files_alone_loses_rows() {
 /// The winner has not replayed a record that its disk damages after the vote.
 async fn damage_voted_record(fault_names: &'static str) -> i64 {
     let (mut cluster, writer, [primary, damaged, behind]) = start_writing(fault_names).await;
+    // A running agent restarts its server after 10 s without replay, which the setup can exceed.
+    cluster.signal_agent(damaged, Signal::STOP);
     cluster.signal_child(damaged, "startup", Signal::STOP);
     writer.wait_for_writes().await;
     let (path, offset) = write_record(&cluster, primary, damaged).await;
@@ -92,6 +94,7 @@ async fn damage_voted_record(fault_names: &'static str) -> i64 {
         .unwrap();
     cluster.kill_member(primary);
     cluster.signal_member(behind, Signal::CONT);
+    cluster.signal_agent(damaged, Signal::CONT);
     let is_elected =
         |statuses: &Statuses| (statuses[damaged].as_ref()?.role == Role::Elected).then_some(());
     cluster.wait_for_statuses("the election", is_elected).await;
