@@ -255,6 +255,70 @@ async fn go_uuid_node_of_satori_is_reseeded() {
     assert_rows_are_distinct(&cluster, 1).await;
 }
 
+/// The module has only the names, the layout and the limits by which the library is recognized.
+#[tokio::test]
+async fn go_nuid_is_reseeded_or_else_refused() {
+    let library = r#"package nuid
+    import ("crypto/rand"; "fmt")
+    type NUID struct { prefix []byte; sequence, increment int64 }
+    func createGenerator() *NUID {
+        var bytes [6]byte
+        rand.Read(bytes[:])
+        prefix := make([]byte, 12)
+        copy(prefix, fmt.Sprintf("%x", bytes))
+        return &NUID{prefix, 1 << 50, 100}
+    }
+    var Generators = map[int]*NUID{0: createGenerator(), 1: createGenerator()}
+    func (generator *NUID) Next() string {
+        if generator.sequence += generator.increment; generator.sequence >= 839299365868340224 {
+            *generator = *createGenerator()
+        }
+        return fmt.Sprintf("%s%d", generator.prefix, generator.sequence)
+    }"#;
+    let cluster = Cluster::start_default().await;
+    let path = "github.com/nats-io/nuid";
+    let code = [
+        "library.Generators[1].Next()",
+        "library.Generators[1].Next()",
+    ];
+    (try_deploy_go_program(&cluster, [path, library], code).await).assert_success();
+    assert_rows_are_distinct(&cluster, 1).await;
+    let library = library.replace("[]byte, 12", "[]byte, 16");
+    (try_deploy_go_program(&cluster, [path, &library], code).await)
+        .assert_failure("nats-io/nuid whose generator has an unknown layout");
+}
+
+/// The module has only the name and the variables by which the library is recognized.
+#[tokio::test]
+async fn go_object_id_of_mgo_is_reseeded_or_else_refused() {
+    let library = r#"package bson
+    import ("os"; "sync/atomic")
+    var counter uint32
+    var machine = make([]byte, 3)
+    var pid = os.Getpid()
+    //go:noinline
+    func NewObjectId() [3]int {
+        machineId := int(machine[0]) << 16 | int(machine[1]) << 8 | int(machine[2])
+        return [3]int{machineId, pid, int(atomic.AddUint32(&counter, 1))}
+    }"#;
+    let cluster = Cluster::start_default().await;
+    let path = "gopkg.in/mgo.v2/bson";
+    // The response has one row for each field.
+    let statement = r#"formatFields := func(id [3]int) string {
+        return fmt.Sprintf(`%d", "pid": "%d", "counter": "%d`, id[0], id[1], id[2])
+    }"#;
+    let code = [statement, "formatFields(library.NewObjectId())"];
+    (try_deploy_go_program(&cluster, [path, library], code).await).assert_success();
+    let rows = (cluster.collect_clone_values("inline", "{}", CLONE_COUNT)).await;
+    // Two random values of 16 or 24 bits can be equal.
+    for field in ["value", "pid", "counter"] {
+        assert!(rows[field].len() >= CLONE_COUNT - 1, "{rows:?}");
+    }
+    let library = library.replace("[]byte, 3", "[]byte, 4");
+    (try_deploy_go_program(&cluster, [path, &library], code).await)
+        .assert_failure("a build of mgo whose state has an unknown address");
+}
+
 /// Each class has only the fields by which a version of the library is recognized.
 #[tokio::test]
 async fn java_object_ids_are_distinct_also_from_compiled_code() {

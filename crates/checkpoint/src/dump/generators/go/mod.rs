@@ -4,6 +4,8 @@ mod chacha8;
 mod fibonacci;
 mod id_libraries;
 mod method_tables;
+mod nuid;
+mod object_ids;
 mod pcg_variables;
 mod program;
 mod read_buffers;
@@ -54,6 +56,8 @@ pub(super) fn find_generators(
     for program in &programs {
         generators.extend(id_libraries::find_refusals(memory, program));
         generators.extend(uuid_nodes::find_generators(memory, mappings, program)?);
+        generators.extend(nuid::find_generators(memory, mappings, program)?);
+        generators.extend(object_ids::find_generators(memory, program));
         let tables = find_source_tables(memory, modules, mappings, program)?;
         generators.extend(sources::find_generators(
             memory, modules, mappings, program, &tables,
