@@ -201,17 +201,15 @@ async fn go_uuid_node_variable_is_reseeded_unless_constant() {
         if node == [6]byte{} { setNodeInterface() }
         return node
     }"#;
-    let cluster = Cluster::start_default().await;
     let module = ["github.com/google/uuid", library];
     let call = "library.GetNode()";
-    for code in [[call; 2], ["", call]] {
-        (try_deploy_go_program(&cluster, module, code).await).assert_success();
-        assert_rows_are_distinct(&cluster, 1).await;
+    for (statement, expected_count) in [(call, CLONE_COUNT), ("library.SetConstantNode()", 1)] {
+        // `collect_clone_values` reuses its request IDs, so one cluster would replay the responses.
+        let cluster = Cluster::start_default().await;
+        (try_deploy_go_program(&cluster, module, [statement, call]).await).assert_success();
+        let rows = (cluster.collect_clone_values("inline", "{}", CLONE_COUNT)).await;
+        assert_eq!(rows["value"].len(), expected_count, "{rows:?}");
     }
-    let code = ["library.SetConstantNode()", call];
-    (try_deploy_go_program(&cluster, module, code).await).assert_success();
-    let rows = (cluster.collect_clone_values("inline", "{}", CLONE_COUNT)).await;
-    assert_eq!(rows["value"].len(), 1, "{rows:?}");
 }
 
 /// The function by which the library is recognized refers to two variables.
@@ -277,10 +275,7 @@ async fn go_nuid_is_reseeded_or_else_refused() {
     }"#;
     let cluster = Cluster::start_default().await;
     let path = "github.com/nats-io/nuid";
-    let code = [
-        "library.Generators[1].Next()",
-        "library.Generators[1].Next()",
-    ];
+    let code = ["library.Generators[1].Next()"; 2];
     (try_deploy_go_program(&cluster, [path, library], code).await).assert_success();
     assert_rows_are_distinct(&cluster, 1).await;
     let library = library.replace("[]byte, 12", "[]byte, 16");
