@@ -259,10 +259,13 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 305 | [A reordered chain's payout became a dead letter after a restore](bugs/305-reordered-chain-becomes-dead-letter.md) | Fixed |
 | 306 | [A chain paid twice after a restore if the retry staged one more first call](bugs/306-longer-chain-repeats-call.md) | Fixed, except for a chain through other functions, and trees above 10,000 calls |
 | 307 | [Concurrent deploys could fail behind pyenv's shim](bugs/307-pyenv-shim-fails-concurrent-deploys.md) | Fixed |
+| 308 | [Version 1 UUIDs of `google/uuid` and `satori/go.uuid` repeated between workers](bugs/308-go-uuid-nodes.md) | Fixed |
+| 309 | [`nuid.Next` and mgo's `bson.NewObjectId` returned the same ID in all workers](bugs/309-go-nuid-and-mgo.md) | Fixed |
 | 310 | [Python and Java rounded long amounts that equal a padded double](bugs/310-amount-equals-a-padded-double.md) | Partly fixed: no rule is exact |
 | 311 | [A Node handler that staged in a compressed WebSocket's callback ran twice](bugs/311-compressed-websocket-runs-twice.md) | Fixed |
 | 312 | [Java refused a `java.sql.Date` as a map key, and Python's adapters have gaps](bugs/312-refused-map-keys.md) | Fixed for Java |
 | 313 | [The migration from 0.3.0 blocks that release's nodes](bugs/313-migration-blocks-old-nodes.md) | Open, not tried |
+| 314 | [A position-independent Go program without cgo does not deploy](bugs/314-go-pie-without-cgo.md) | Open, not tried |
 
 ## Bugs without a file of their own
 
