@@ -327,8 +327,6 @@ async fn java_object_ids_are_distinct_also_from_compiled_code() {
             return Map.of("node", "" + ObjectId.getNodeId(), "counter", "" + ObjectId.getCounter());
         }
     }"#;
-    let cluster = Cluster::create_builder().set_host_count(1);
-    let cluster = cluster.start_cluster().await;
     let settings = format!("runtime = 'java'\nhandler = 'Main'\n{SETTINGS}");
     for (fields, node_id) in [
         (
@@ -348,6 +346,8 @@ async fn java_object_ids_are_distinct_also_from_compiled_code() {
                 public static long getCounter() {{ return NEXT_COUNTER.get(); }}
             }}"
         );
+        let cluster = Cluster::create_builder().set_host_count(1);
+        let cluster = cluster.start_cluster().await;
         let files = [("Main.java", source), ("ObjectId.java", &object_id)];
         (try_deploy_files(&cluster, &settings, &files).await).assert_success();
         assert_rows_are_distinct(&cluster, 2).await;
