@@ -13,6 +13,11 @@ No assertion, limit or workload has changed.
 | `unreadable_object_blocks_no_deploy` | Eight ports stay free from their `close` until the S3 server binds them. | Inferred from the code | The sockets stay bound. |
 | Eight SQL tests that need a connection or a warm start in the next invocation | The next request gets the same worker. A host waits only 50 ms for that to become ready. | With a patched host whose workers became ready 100 ms after their responses, four of the seven that ran failed. All eight then passed with the change. | The fault `extend_ready_grace_period` |
 
+## A child names itself after the fork
+
+`state_that_cannot_be_restored_fails_the_deployment_by_name` failed once, because the checkpoint saw the child before it had set its name. A delay before that call forced the same failure.
+The initialization now waits for the names of its child and of its running thread. The assertions are unchanged.
+
 ## Failures that remain on an overloaded machine
 
 | Test | Cause |

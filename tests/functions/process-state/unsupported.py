@@ -11,21 +11,28 @@ import time
 
 libc = ctypes.CDLL(None)
 kind = os.environ["KIND"]
+has_name = threading.Event()
 
 
 def spin():
     libc.prctl(15, b"spinner")
+    has_name.set()
     hashlib.pbkdf2_hmac("sha256", b"", b"", 2_000_000_000)
 
 
-if kind == "child" and os.fork() == 0:
-    libc.prctl(15, b"sleeper")
-    time.sleep(1000)
+if kind == "child":
+    read_fd, write_fd = os.pipe()
+    if os.fork() == 0:
+        libc.prctl(15, b"sleeper")
+        os.write(write_fd, b"x")
+        time.sleep(1000)
+    os.read(read_fd, 1)
 elif kind == "failed_child":
     child_pid = os.fork() or os._exit(3)
     os.waitid(os.P_PID, child_pid, os.WEXITED | os.WNOWAIT)
 elif kind == "running_thread":
     threading.Thread(target=spin).start()
+    has_name.wait()
 elif kind == "lock":
     locked_fd = os.open(__file__, os.O_RDONLY)
     fcntl.flock(locked_fd, fcntl.LOCK_EX)
