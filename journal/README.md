@@ -21,7 +21,7 @@ and `runs/` describe the system as it was then.
 
 The [known issues](../docs/known-issues.md) say what remains of each bug that is not fully fixed, and
 two files have what the fixes cost together, [up to 0.3.0](runs/cost-of-the-fixes.md) and [since](runs/cost-of-the-fixes-since-0.3.0.md).
-[Where the time goes](runs/where-the-time-goes.md) measures the main job. The numbers 177 to 259 belong to bugs whose records and fixes were lost. Those that were found again have new numbers, and the others may still exist.
+[Where the time goes](runs/where-the-time-goes.md) measures the main job, and [a history check](runs/history-check-with-invalid-entries.md) tests the fixes together. The numbers 177 to 259 belong to bugs whose records and fixes were lost. Those that were found again have new numbers, and the others may still exist.
 
 | Number | Bug | State |
 |---|---|---|
@@ -242,7 +242,7 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 277 | [An exception in a handler's `queueMicrotask` callback gave 503](bugs/277-node-microtask-error.md) | Fixed |
 | 278 | [orjson, msgspec and `yaml.safe_dump` raised on a payload's long fraction](bugs/278-serializers-refuse-long-fractions.md) | Fixed for the common serializers |
 | 279 | [A Java class with a Jackson annotation failed each request](bugs/279-jackson-annotations.md) | Fixed |
-| 285 | [A page from before a truncation returned in place of a page of zeros](bugs/285-stale-page-replaces-zeros.md) | Fixed, except for two cases that were found by reading |
+| 285 | [A page from before a truncation returned in place of a page of zeros](bugs/285-stale-page-replaces-zeros.md) | Fixed, except during replay and on a copy |
 | 286 | [A running primary that fails each new session is not replaced](bugs/286-primary-with-a-reverted-filenode-map.md) | Open, not tried |
 | 287 | [`revoke` turned running requests into function errors and dead letters](bugs/287-revocation-causes-function-errors.md) | Fixed |
 | 290 | [Node failed a handler that computed the successor of a long string ID](bugs/290-string-id-taken-for-a-rounded-integer.md) | Fixed |
@@ -262,10 +262,12 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 308 | [Version 1 UUIDs of `google/uuid` and `satori/go.uuid` repeated between workers](bugs/308-go-uuid-nodes.md) | Fixed |
 | 309 | [`nuid.Next` and mgo's `bson.NewObjectId` returned the same ID in all workers](bugs/309-go-nuid-and-mgo.md) | Fixed |
 | 310 | [Python and Java rounded long amounts that equal a padded double](bugs/310-amount-equals-a-padded-double.md) | Partly fixed: no rule is exact |
-| 311 | [A Node handler that staged in a compressed WebSocket's callback ran twice](bugs/311-compressed-websocket-runs-twice.md) | Fixed |
+| 311 | [A Node handler that staged in a compressed WebSocket's callback ran twice](bugs/311-compressed-websocket-runs-twice.md) | Fixed, unless no request writes to the socket |
 | 312 | [Java refused a `java.sql.Date` as a map key, and Python's adapters have gaps](bugs/312-refused-map-keys.md) | Fixed for Java |
 | 313 | [The migration from 0.3.0 blocks that release's nodes](bugs/313-migration-blocks-old-nodes.md) | Open, not tried |
 | 314 | [A position-independent Go program without cgo does not deploy](bugs/314-go-pie-without-cgo.md) | Open, not tried |
+| 315 | [A second restore undoes the cancellation of a lost call](bugs/315-restore-undoes-cancellation-of-lost-call.md) | Open, not tried |
+| 316 | [Replay of a database's file copy reports a healthy standby as damaged](bugs/316-file-copy-reports-damage.md) | Open, not tried |
 
 ## Bugs without a file of their own
 

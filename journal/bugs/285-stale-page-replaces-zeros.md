@@ -22,6 +22,7 @@ Not covered:
 
 - A map has no flag while one of its pages has an unknown version, as during replay. If the server stops then, and the removed page returns before its start, that page is accepted.
 - A copy of a rewound member accepts a discarded page in place of zeros until a checkpoint has passed that page's LSN.
+- A full copy has no removed LSN, so it accepts a page from before an earlier truncation in place of zeros. The model tester of this fix showed that.
 
 ## Tests
 

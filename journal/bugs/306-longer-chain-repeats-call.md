@@ -12,4 +12,11 @@ A digest of the numbers was rejected: it would make dead letters of a determinis
 
 **Tests.** `chain_with_one_more_first_call_after_a_restore_repeats_no_call` and `reordered_chains_of_different_sizes_need_no_redrive_after_a_restore` in `messages::cells`, and the script `longer_chain_repeats_payouts`.
 
-**Cost.** A message and its receipt store an encrypted path: 56 bytes, and about 45 for each step up to 32. A receipt of a chain's later call has one more index entry. The time was not measured.
+**Cost.** A message and its receipt store an encrypted path: 56 bytes, and about 45 for each step up to 32. A receipt of a chain's later call has one more index entry. The time of a healthy call was not measured.
+The model tester of this fix measured these costs after a restore, in one run each on a loaded machine. The fix stays, because a dead letter can be redriven and a second payment cannot be undone.
+
+| Case | Before | After |
+|---|---|---|
+| Three payouts with a generated ID in each payload: left only as dead letters | 0 of 120 | 27 |
+| A chain of three with `derive_id`, whose retry adds a call: false dead letters | 0 of 180 | 15 |
+| The highest latency of other requests beside a tree of 27,000 new calls | 0.1 s | 2 s |

@@ -3,7 +3,7 @@
 //! The lost execution's call stays in force, and the repeated one becomes a dead letter. Handlers know only the
 //! repeated call's request ID, so a staged cancellation of that ID also cancels the lost call.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use clonesafe_database::{Database, DatabaseError, parameters};
@@ -277,13 +277,17 @@ impl Messages {
         Ok(())
     }
 
-    /// Applies a staged cancellation to its message, and to the lost calls that this repeats.
+    /// Applies a staged cancellation to its message, and to the lost calls that this repeats, directly or through others.
     pub(crate) async fn apply_cancellation(&self, key: &RequestKey) -> Result<(), MessageError> {
-        let store = self.open_key_store(key).await?;
-        for lost_id in store.cancellations.submit_item(key.clone(), 0).await? {
-            let lost_key = build_key(&key.function_name, &lost_id);
-            let store = self.open_key_store(&lost_key).await?;
-            store.cancellations.submit_item(lost_key, 0).await?;
+        let mut known_ids = HashSet::from([key.request_id.clone()]);
+        let mut pending_keys = vec![key.clone()];
+        while let Some(pending_key) = pending_keys.pop() {
+            let store = self.open_key_store(&pending_key).await?;
+            for lost_id in store.cancellations.submit_item(pending_key, 0).await? {
+                if known_ids.insert(lost_id.clone()) {
+                    pending_keys.push(build_key(&key.function_name, &lost_id));
+                }
+            }
         }
         Ok(())
     }

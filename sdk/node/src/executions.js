@@ -33,12 +33,15 @@ let latestExecutionId;
  */
 let microtaskFailure;
 
-/** Returns undefined in the runtime, and in work from initialization or a hook. */
-function getOwnerId() {
+function getRecordedOwnerId() {
   const resource = /** @type {Resource} */ (executionAsyncResource());
   // An HTTP agent wraps the handle of a socket that it reuses.
-  const ownerId =
-    resource[OWNER] === SHARED ? (resource.handle?.[OWNER] ?? SHARED) : resource[OWNER];
+  return resource[OWNER] === SHARED ? (resource.handle?.[OWNER] ?? SHARED) : resource[OWNER];
+}
+
+/** Returns undefined in the runtime, and in work from initialization or a hook. */
+function getOwnerId() {
+  const ownerId = getRecordedOwnerId();
   return ownerId === SHARED ? latestExecutionId : ownerId;
 }
 
@@ -70,11 +73,13 @@ function interceptMicrotasks() {
 }
 
 /**
- * Gives the later callbacks of `handle` to the execution that has started the running code.
+ * Gives the later callbacks of `handle` to the execution that has started the running code, if that
+ * is known. A stream from initialization gets no owner, because one write can start the next.
  * @param {object} handle
  */
 function recordWriter(handle) {
-  Reflect.set(handle, OWNER, getOwnerId());
+  const ownerId = getRecordedOwnerId();
+  if (ownerId && Reflect.get(handle, OWNER)) Reflect.set(handle, OWNER, ownerId);
 }
 
 /** @param {string} methodName */

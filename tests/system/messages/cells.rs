@@ -777,6 +777,51 @@ async fn second_restore_loses_no_call_whose_repeat_is_a_dead_letter() {
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "the cancelled call is pending")]
+async fn known_issue_restore_of_the_lost_calls_cell_keeps_its_staged_cancellation() {
+    let mut cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    back_up_cell(&cluster, 1).await;
+    commit_order(&cluster, "order", &[build_payout("first", "share", 0)]).await;
+    restore_cell(&mut cluster, "data/cell-1").await;
+    let calls = [build_payout("second", "share", 1)];
+    commit_order(&cluster, "order", &calls).await;
+    run_script(&cluster, "rm -rf backup").await;
+    back_up_cell(&cluster, 0).await;
+    commit_cancellation(&cluster, 1, calls[0]["request_id"].as_str().unwrap()).await;
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    assert_eq!(list_payouts(&cluster, "pending").await, [""; 0]);
+
+    restore_cell(&mut cluster, "data").await;
+    wait_for_row_count(&cluster, 1, "cell WHERE catalog_revision[1] > 0", 1).await;
+    let arguments = ["messages", "resume", "void"];
+    cluster.run_client(&arguments).await.assert_success();
+    wait_for_row_count(&cluster, 1, "outbox", 0).await;
+    let payouts = list_payouts(&cluster, "pending").await;
+    assert!(payouts.is_empty(), "the cancelled call is pending");
+}
+
+/// After restores of two cells in turn, a call can repeat one that repeats a third.
+#[tokio::test]
+async fn staged_cancellation_reaches_the_call_that_its_lost_call_repeats() {
+    let cluster = start_cluster(create_builder(2), "calls = ['void']").await;
+    let calls = ["first", "second", "third"].map(|execution| build_payout(execution, "share", 1));
+    commit_order(&cluster, "order", &calls).await;
+    let request_ids = calls
+        .each_ref()
+        .map(|call| call["request_id"].as_str().unwrap());
+    let cell = cluster.connect_cell(1).await;
+    let statement =
+        "UPDATE clonesafe.messages SET lost_request_ids = ARRAY[$2] WHERE request_id = $1";
+    for [lost_id, repeated_id] in request_ids.array_windows() {
+        let row_count = cell.execute(statement, &[repeated_id, lost_id]).await;
+        assert_eq!(row_count.unwrap(), 1);
+    }
+    commit_cancellation(&cluster, 0, request_ids[2]).await;
+    wait_for_row_count(&cluster, 0, "outbox", 0).await;
+    assert_eq!(list_payouts(&cluster, "pending").await, [""; 0]);
+}
+
 /// An order stages its `calls`, and a settlement `count` payouts whose request IDs start with its own.
 const SETTLEMENT_SOURCE: &str = r#"
 import clonesafe

@@ -12,6 +12,7 @@ const { once } = require("node:events");
 const http = require("node:http");
 const net = require("node:net");
 const { setImmediate: waitForImmediate } = require("node:timers/promises");
+const zlib = require("node:zlib");
 const { stageEntries } = require("clonesafe");
 
 let currentContext, wakeWork, pooledSocket, sharedStream;
@@ -22,6 +23,7 @@ net.createServer((socket) => socket.on("data", async (data) => {
   socket.write(data);
 })).listen(8000, "127.0.0.1");
 
+const logStream = zlib.createGzip().resume();
 const agent = new http.Agent({ keepAlive: true });
 http.createServer(async (request, response) => {
   if (request.url === "/late") await wakeup;
@@ -47,8 +49,13 @@ const starters = {
     await new Promise((resolve) => sendRequest("/", (response) => response.resume().on("close", resolve)));
     sendRequest("/late", action);
   },
+  async gunzip(action) {
+    const server = net.createServer((socket) => wakeup.then(() => socket.end(zlib.gzipSync("late"))));
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    net.connect(server.address().port, "127.0.0.1").pipe(zlib.createGunzip()).once("data", action);
+  },
   zlib(action) {
-    const compress = () => require("node:zlib").gzip("", () => (isAwake ? action() : compress()));
+    const compress = () => zlib.gzip("", () => (isAwake ? action() : compress()));
     compress();
   },
 };
@@ -68,8 +75,16 @@ exports.handler = async (event, context) => {
       if (event.error) throw new URIError(event.error);
       resolve(stageEntries(currentContext, ["own"]));
     }));
+  } else if (event.logsLate) {
+    wakeup.then(() => logStream.write("late"));
+  } else if (event.logs) {
+    wakeWork();
+    await wakeup;
+    await new Promise((resolve) => logStream.write("own", () => {
+      resolve(stageEntries(context, ["own"]));
+    }));
   } else if (event.usesStream) {
-    sharedStream ??= require("node:zlib").createDeflate().resume();
+    sharedStream ??= zlib.createDeflate().resume();
     await new Promise((resolve) => sharedStream.write("own", () => {
       resolve(stageEntries(currentContext, ["own"]));
     }));
@@ -81,12 +96,13 @@ exports.handler = async (event, context) => {
   return "done";
 };"#;
 
-const WORK_KINDS: [&str; 6] = [
+const WORK_KINDS: [&str; 7] = [
     "promise",
     "microtask",
     "timer",
     "socket",
     "reused_socket",
+    "gunzip",
     "zlib",
 ];
 
@@ -157,4 +173,13 @@ async fn callback_of_a_compression_stream_belongs_to_the_request_that_uses_it() 
     let second = send_request(&cluster, json!({"usesStream": true})).await;
     assert_eq!(first.get_generation(), second.get_generation());
     assert_eq!(cluster.count_ledger_entries().await, 2);
+}
+
+#[tokio::test]
+async fn write_to_a_stream_from_initialization_can_follow_that_of_an_earlier_request() {
+    let cluster = start_cluster().await;
+    let first = send_request(&cluster, json!({"logsLate": true})).await;
+    let second = send_request(&cluster, json!({"logs": true})).await;
+    assert_eq!(first.get_generation(), second.get_generation());
+    assert_eq!(cluster.count_ledger_entries().await, 1);
 }

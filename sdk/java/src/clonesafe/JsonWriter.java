@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Encodes responses and ledger entries as JSON. */
 final class JsonWriter {
@@ -75,10 +77,15 @@ final class JsonWriter {
 
     private void writeObject(Map<?, ?> members, int depth) {
         String separator = "";
+        Set<String> keys = new HashSet<>();
         output.append('{');
         for (Map.Entry<?, ?> member : members.entrySet()) {
+            String key = formatKey(member.getKey());
+            if (!keys.add(key)) {
+                throw new IllegalArgumentException("two keys of a map have the same text; use distinct Strings");
+            }
             output.append(separator);
-            writeString(formatKey(member.getKey()));
+            writeString(key);
             output.append(':');
             writeValue(member.getValue(), depth + 1);
             separator = ",";
@@ -87,7 +94,7 @@ final class JsonWriter {
     }
 
     private static String formatKey(Object key) {
-        // The text of a Date lacks its milliseconds, unlike that of its subclasses in java.sql.
+        // Unlike a Date, its subclasses in java.sql have a standard text.
         if (key == null || key.getClass() == Date.class || key.getClass().isArray()) {
             String type = key == null ? "null" : key.getClass().getSimpleName();
             throw new IllegalArgumentException("a map key of type " + type + " has no JSON form; use a String");

@@ -135,6 +135,8 @@ public final class SdkTest {
         assertEquals("[\"Double\"]", invokeHandler("::listTypes", "[19.989999999999998]"));
         byte[] dailyTotals = JsonWriter.encodeValue(Map.of(java.sql.Date.valueOf("2026-01-02"), 1250));
         assertEquals("{\"2026-01-02\":1250}", new String(dailyTotals, StandardCharsets.UTF_8));
+        Map<?, ?> sameDayTotals = Map.of(new java.sql.Date(0), 100, new java.sql.Date(1), 101);
+        assertFailure("two keys", () -> JsonWriter.encodeValue(sameDayTotals));
     }
 
     private static void testInvalidInput() {
