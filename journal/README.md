@@ -262,12 +262,13 @@ Each file names its test. A bug that is not fully fixed is in the [known issues]
 | 308 | [Version 1 UUIDs of `google/uuid` and `satori/go.uuid` repeated between workers](bugs/308-go-uuid-nodes.md) | Fixed |
 | 309 | [`nuid.Next` and mgo's `bson.NewObjectId` returned the same ID in all workers](bugs/309-go-nuid-and-mgo.md) | Fixed |
 | 310 | [Python and Java rounded long amounts that equal a padded double](bugs/310-amount-equals-a-padded-double.md) | Partly fixed: no rule is exact |
-| 311 | [A Node handler that staged in a compressed WebSocket's callback ran twice](bugs/311-compressed-websocket-runs-twice.md) | Fixed, unless no request writes to the socket |
+| 311 | [A Node handler that staged in a compressed WebSocket's callback ran twice](bugs/311-compressed-websocket-runs-twice.md) | Partly fixed |
 | 312 | [Java refused a `java.sql.Date` as a map key, and Python's adapters have gaps](bugs/312-refused-map-keys.md) | Fixed for Java |
 | 313 | [The migration from 0.3.0 blocks that release's nodes](bugs/313-migration-blocks-old-nodes.md) | Open, not tried |
 | 314 | [A position-independent Go program without cgo does not deploy](bugs/314-go-pie-without-cgo.md) | Open, not tried |
 | 315 | [A second restore undoes the cancellation of a lost call](bugs/315-restore-undoes-cancellation-of-lost-call.md) | Open, not tried |
 | 316 | [Replay of a database's file copy reports a healthy standby as damaged](bugs/316-file-copy-reports-damage.md) | Open, not tried |
+| 317 | [An acknowledgement lacked its version](bugs/317-acknowledgement-lacks-its-version.md) | Open, not tried |
 
 ## Bugs without a file of their own
 
