@@ -25,3 +25,4 @@ The initialization now waits for the names of its child and of its running threa
 | `database_outage_delays_calls_and_expires_no_lease` | A call waits 8 s, of which the outage takes 2 s. The server's recovery and about 25 new connections must fit into the rest, and need CPU time. It passed 8 of 8 runs on four cores at a load average of 200. Six copies on one of those cores all failed, with `the batch was sent and its result is unknown`. |
 | Tests that start three cells | `up` creates the cells' databases in turn, and must be ready within 90 s. On a saturated disk, each took 27 s, and two tests timed out in their first start. |
 | Tests that run `restore --data-dir` or `accept-move` | Both call `syncfs`, which also waits for every other process's writes to that file system. Beside eight builds, the three such tests of `restored_store` took 423 s, 456 s and over 480 s, which is the limit. Its two others took about 95 s. The cause is inferred from that, and from another `restore` that waited in `wb_wait_for_completion`. |
+| `requests_stay_in_their_zone_until_its_hosts_are_busy_or_gone` | The gateway must learn of the local host's queue within about 500 ms, or fewer than three requests go to the other zone. It failed once with two, at a load average of 200 beside a second suite. The cause is inferred from the code. No interface shows that the report has arrived, so the test is unchanged. |
